@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(caldera VERSION 0.3.0 LANGUAGES CXX)
+project(caldera VERSION 0.4.0 LANGUAGES CXX)
 
 if(NOT CMAKE_CXX_COMPILER_ID STREQUAL "Clang" OR CMAKE_CXX_COMPILER_VERSION VERSION_LESS 19)
   message(FATAL_ERROR "Caldera requires clang 19 or later: g++ 12 miscompiles coroutines. "
@@ -17,3 +17,5 @@ foreach(module_file IN LISTS module_files)
   cmake_path(GET module_file PARENT_PATH module_directory)
   add_subdirectory(${module_directory})
 endforeach()
+
+include(cmake/precompiled_headers.cmake)

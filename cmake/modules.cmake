@@ -27,3 +27,22 @@ function(add_schema target schema)
   target_include_directories(${target} SYSTEM PUBLIC ${output_directory})
   target_link_libraries(${target} PUBLIC protobuf::libprotobuf-lite)
 endfunction()
+
+# Defines the GoogleTest executable NAME_test from every .cc file in and below `directory`, and runs
+# its cases in `shard_count` processes. The remaining arguments are the libraries that it tests.
+function(add_caldera_test name directory shard_count)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${directory}/*.cc)
+  add_executable(${name}_test ${sources})
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main
+                                             caldera_test_support)
+  math(EXPR last_index "${shard_count} - 1")
+  foreach(index RANGE ${last_index})
+    set(test_name ${name}_test)
+    if(shard_count GREATER 1)
+      string(APPEND test_name _${index})
+    endif()
+    add_test(NAME ${test_name} COMMAND ${name}_test)
+    set_tests_properties(${test_name} PROPERTIES LABELS unit ENVIRONMENT
+                         "GTEST_TOTAL_SHARDS=${shard_count};GTEST_SHARD_INDEX=${index}")
+  endforeach()
+endfunction()

@@ -142,3 +142,32 @@ is a single stream of batches that several threads fill, with one handoff for ea
 | Transparent huge pages for the heap | At most 2 us, within the noise |
 | The executable's code on huge pages as well | None |
 | ThinLTO without position-independent code | About 3 us. Not kept: it moves code generation into the link of every test. |
+
+## An interval that follows the latency
+
+With [one volume thread](gateway-volume-thread.md), the interval is the least of three values, where L is the mean duration of an
+append and a commit:
+
+| Bound | Why |
+|---|---|
+| 150 us for each other volume that wrote in the last 25 to 50 ms | A lone volume never waits. The volumes of the last batch were the wrong count: at 5,000 ops/s a short interval gave few volumes, and so a shorter one. |
+| 1.5 L | On fast hardware a write waits in proportion. |
+| 2 (4.5 ms - L), but at least 2.5 ms | It keeps the mean latency near 4.5 ms. Without it, a longer interval lengthened L, and the interval stayed at its maximum. |
+
+After a batch of 16 volumes and 32 blocks, the client sockets are in an epoll set that the thread polls only at the next batch's
+start, and at most 1.3 ms apart. Their input then wakes nothing. This replaces a wakeup every 200 us, which also delayed the replies
+of storage nodes and shards.
+
+Single phases of 2 s at 50,000 ops/s, in one run on a shared machine that was too busy for the latencies to be typical:
+
+| Interval, ms | Sockets read | Batches a second | Messages | us: storage, metadata, gateway | Write p50, ms | Read p50, ms |
+|---|---|---|---|---|---|---|
+| 4 | On arrival | 192 | 0.47 | 30, 13, 32 | 14.8 | 6.2 |
+| 4 | Every 1 ms, with wakeups coalesced for 150 us | 202 | 0.48 | 31, 14, 31 | 14.2 | 6.0 |
+| 4 | Once for each batch | 179 | 0.44 | 28, 11, 27 | 11.8 | 6.7 |
+| 2.5 | Every 0.8 ms | 307 | 0.61 | 32, 14, 29 | 10.4 | 4.4 |
+
+Reading once for each batch is the cheapest, but on an idle machine it would add half of the interval to every read, whose
+target is 1.4 ms. A saturated thread already reads many requests at once, so the polls gain little at that rate. At 25,000 ops/s
+they reduce the rounds that confirm reads from 2,200 to 900 a second. At 5,000 ops/s, the first bound alone reduced the batches
+from 557 to 243 a second with an interval of 4 ms, and to about 360 with the third.

@@ -13,7 +13,7 @@ another cluster's files was told that there was no quorum.
 | Where do the rules live? | In each `Method` constant; in one table above all modules, passed to each server and client; in one table in `rpc`, by identifier | The last. It can be audited on one page, and no server can be built without it. It repeats the identifiers, so a unit test compares it with the declarations in the source tree. |
 | Are servers checked too? | Only callers; both | Both. Otherwise a gateway that takes over a metadata node's address receives Raft messages, and the attachment secrets in them. Requests are queued before the handshake ends, so the check is in the TLS stream. |
 | What may a metadata node do? | A list of its own; everything | Everything. It stores the secrets and serves the API, so a list would protect nothing. |
-| The role of `credentials create NAME` | Required; always `admin`; from the name | From a name like `gateway-3`. Other names [require it](bug-default-admin-role.md). |
+| The role of `credentials create NAME` | Required; always `admin`; from the name | From a name like `gateway-3`. Other names [require it](bugs/default-admin-role.md). |
 | Is the name bound to the node? | Yes; no | No. 0.1.0 documents that any name is accepted. The role in a heartbeat is checked. |
 | How does a revocation spread? | A CRL file on each host; the cluster view | The view, which every process polls already. The set only grows, so sources merge in any order. |
 | Does a node store it? | Wait for a view before serving; store it | Storage nodes put it in their checkpoint, because they must serve reads and recoveries without the cluster group. Gateways and workers have no disk, and close inbound RPC connections until their first view. |

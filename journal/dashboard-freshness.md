@@ -24,7 +24,7 @@ or shows no quorum, the dependent sections are stale and send nothing.
 Counters of completions cannot tell a stall from idleness, and the health explains only the stalls
 whose cause it knows. So a gateway counts the requests in flight for each volume and operation, and
 keeps the time of the last progress. That adds no clock read, lock or atomic read-modify-write to a
-request. That missed [one stuck request](bug-monitoring-gaps.md).
+request. That missed [one stuck request](bugs/monitoring-gaps.md).
 
 ## Traffic
 

@@ -15,4 +15,4 @@ blocks it until the cluster counts that gateway as down.
 
 The first version also counted the fenced connection of a previous attachment of the same volume, which
 the test found. The check is not atomic with the detach. See also
-[bug-detach-overlooks-writer.md](bug-detach-overlooks-writer.md).
+[bugs/detach-overlooks-writer.md](bugs/detach-overlooks-writer.md).

@@ -1,6 +1,7 @@
 # A write stays on one gateway thread
 
-This replaces the shared pipeline of [gateway-threads.md](gateway-threads.md).
+This replaced the shared pipeline of [gateway-threads.md](gateway-threads.md). [gateway-volume-thread.md](gateway-volume-thread.md)
+has since replaced its threads and their balancer.
 
 ## Problem
 

@@ -14,11 +14,11 @@ Clones of a deleted volume do the same. The options were reasoned; only the chos
 The [measurements](usage-accounting.md) give both sides. A stale count of inherited blocks is an upper
 bound, and flattening is always correct, so a wrong figure costs only a copy. A map that ends with its last
 version adds its own share of its parent. Without that, an empty map between two rollbacks would hide a
-full ancestor. A map whose oldest versions are hidden adds [a part of it](bug-deleted-grandparent.md).
+full ancestor. A map whose oldest versions are hidden adds [a part of it](bugs/deleted-grandparent.md).
 
 The first version judged each deleted snapshot alone. Two snapshots of a deleted volume that share most
 blocks then each seemed to free nothing, and both stayed. Children now share what
-[consecutive hidden versions](bug-consecutive-deleted-snapshots.md) hold together.
+[consecutive hidden versions](bugs/consecutive-deleted-snapshots.md) hold together.
 
 With one child, flattening never increases the stored data. With N children, an early copy frees nothing
 until the last one follows, and costs at most 1/N of the parent.

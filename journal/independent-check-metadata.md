@@ -56,4 +56,4 @@ test has the old budget and checks safety only. Each passed 6,000 seeds.
 ## Still open
 
 - Two cases at version 1 needed new durable state. [They were closed later](safety-at-version-1.md).
-- A conflict that is more than 256 terms old is [detected only while the fork is unconfirmed](bug-fork-of-grown-group.md).
+- A conflict that is more than 256 terms old is [detected only while the fork is unconfirmed](bugs/fork-of-grown-group.md).

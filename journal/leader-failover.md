@@ -3,7 +3,7 @@
 ## Problem
 
 Writes stalled for most of a second when a shard's leader fell silent, and for as long as the fault lasted
-when it was slow, or cut from one gateway. `tests/unit/gateway/leader_faults_test.cc` reproduces each case
+when it was slow, or cut from one gateway. `tests/cluster/leader_faults_test.cc` reproduces each case
 with 7 replicas and default settings. These are its longest requests before the change, with seed 1 and a
 round trip of 2.5 ms, and the bounds that it now enforces.
 

@@ -83,4 +83,4 @@ releasing the mutex that the loop needs next; it was not measured by itself.
 | Multishot receive | 1% of a saturated gateway thread, which is the part of `recvmsg()` outside TCP. No call is made only to see `EAGAIN`. |
 | Lazy RPC deadlines and a cached clock | 3% |
 | Fewer copies through TLS | All user-mode copies are 2% for 4 KiB reads, 4 to 5% for 70% writes, and 7 to 10% for 1 MiB reads. |
-| A TLS record layer of our own | 3 to 9%, for replacing reviewed security code |
+| A TLS record layer of our own | 3 to 9%, for replacing reviewed security code. It was [measured later](tls-records.md). |

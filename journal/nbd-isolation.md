@@ -35,7 +35,7 @@ grown with each reconnection.
 
 Slicing made one new case: a write that is displaced between two slices. `EPERM` promises that nothing changed. Closing
 the connection would make QEMU reconnect, and the newest connection of a URI wins. So the reply is `EIO`, unless
-[another client has displaced it](bug-displaced-large-write.md).
+[another client has displaced it](bugs/displaced-large-write.md).
 
 ## Block status
 

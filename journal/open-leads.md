@@ -6,14 +6,14 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 
 | Lead | Where |
 |---|---|
-| `force-quorum --backup` prefers a restarted replica of an unconfirmed history if the backup's index lies in the uncommitted end of its log. | [bug-restarted-replica-overrides-backup.md](bug-restarted-replica-overrides-backup.md) |
+| `force-quorum --backup` prefers a restarted replica of an unconfirmed history if the backup's index lies in the uncommitted end of its log. | [bugs/restarted-replica-overrides-backup.md](bugs/restarted-replica-overrides-backup.md) |
 | `force-quorum --backup` always prefers a replica of a later generation, even if that recovery was abandoned and the backup has later changes. | `lacks_backup_state` |
 | A drain that 0.2.0 finished without checking retained sources counts as a forced one. | `is_previous_disk_needed` |
-| Three old metadata disks from a time of vacancies elect a fork. A confirmed fork overwrites a conflict over 256 terms old unseen. | [metadata-forks.md](metadata-forks.md) |
+| A confirmed fork overwrites a conflict over 256 terms old unseen. | [metadata-forks.md](metadata-forks.md) |
 | Retained sources are released after 7 days, or early after a second swap of old copies with under 15% free, or before format version 3 by a new leader whose clock is ahead. They are not repaired, so a node that dies takes its source fragments with it. | `metadata/shard/source_retainer.cc` |
 | Seen once in a simulation: after 6 of 12 disks were replaced in turn, a draining node crashed and the originals returned, a block did not answer. | |
-| A proxy before a gateway outside a group hides a dead client. A relay on a full copy-on-write file system cannot store a guest's URI. | [bug-delayed-first-write.md](bug-delayed-first-write.md) |
-| A shared write that is resent after the cluster group, but before its shard, has activated format version 3 may apply twice. | [bug-shared-write-applied-twice.md](bug-shared-write-applied-twice.md) |
+| A proxy before a gateway outside a group hides a dead client. A relay on a full copy-on-write file system cannot store a guest's URI. | [bugs/delayed-first-write.md](bugs/delayed-first-write.md) |
+| A shared write that is resent after the cluster group, but before its shard, has activated format version 3 may apply twice. | [bugs/shared-write-applied-twice.md](bugs/shared-write-applied-twice.md) |
 | A shard activates a format from an unconfirmed view when it creates a volume. | `Shard::create_volumes` |
 | A displaced client returns after an undetected rollback of the metadata. | [writer-identity.md](writer-identity.md) |
 | Damage to a log's last batch passes for a torn write. No background check finds a wrong cell with a valid checksum. | [bad-sectors.md](bad-sectors.md) |
@@ -21,12 +21,16 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 
 ## Availability
 
+- A forced attach between the two requests of `volume unmap`, or of the OpenStack driver's detach, can make it revoke the new attachment's client of the same number.
+- A dead guest's `ACQUIRE` in transit can take a free lock before its `RELEASE`, and fence a second, live destination.
+- If a gateway has stopped reading a direct owner's connection, a TCP timeout may count as a close, which lets a new attach take over.
+- A node without a replica of a forked group keeps the rollback mark until its own group has a leader, or it restarts.
+- In seed 224 at 04a1358b, repair kept selecting a node that the only running worker could not reach.
 - A shard leader with a frozen view may keep refusing commits on a disk that has returned. A slow storage node in a metadata outage of
   over 20 s ends the leases of the waiting commits.
 - A blank replica that restarts during its catch-up may discard its log once more.
 - A down node whose last report said that it is full may turn the wait for an eleventh host into `ENOSPC`.
 - A read may get a false `EIO` if two flattenings end during it (`prepare_retry`).
-- Of about 1,670 migrations with relay kills, four got `EPERM` for a reason that was not traced.
 - The confirmations of reads load a shard with up to one request in flight for each gateway thread. That was not measured at scale.
 - The groups of a recovery decide independently, so a shard can take a generation that the cluster group gives up. An unreachable
   node of 0.2.0 counts as down, so the recovery finalizes the upgrade. A copied `unformed` file can form a blank cluster again.
@@ -37,7 +41,6 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - Seen once: with 5 of 14 small disks replaced, retained sources filled a cluster that was a quarter full, and writes fell
   from 51 to 9 MiB/s.
 - Seen once among mixed releases: storage nodes that were cut from the leader stayed down for 75 s.
-- A relay in another PID namespace than QEMU cannot see that a guest is stopped, and does not record a libvirt guest's URI.
 - Pinned segments, held snapshots and runs can outgrow a message.
 
 ## Tools
@@ -51,20 +54,20 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - A repeated `metadata drain --wait` or `rebalance --replicas --wait` may exit with 0 after its new node has died: `run_change()` cannot
   tell that node from a dead member that a recovery has left.
 - A replica that has abandoned a fork for a generation that is later given up may ignore the surviving one.
-- A worker of 0.2.0 gets `kBusy` from a new leader for as long as one of its targets is down.
 - After an `EAGAIN` silence, `volume import` may lose its reconnection timeout.
 - On a full cluster, compactions and destages may be unable to replace a late node (`move_fragments`).
 - A clone's `chain_depth` may stop being an upper bound after a partial flattening in another shard skips a map that awaits a full one.
 - A flattening scans a sparse volume 1 GiB at a time. A volume of 1 PiB with 1 GiB of scattered writes once delayed the release of
   another volume's snapshot by 68 s.
-- Untried: a thread migration during a resend; a restore of metadata with write records; `relay start` under systemd; the witness
+- Untried: a thread migration during a resend; a restore of metadata with write records; the witness
   probe among mixed releases; recoveries beside expired credentials.
 - No tester has run over 128 GiB of real data in one volume.
 
 ## Simulation
 
 The injector loses no metadata disk among substitutes outside the last round. No seed slices a request or restores a backup. Any
-`ENOSPC` on disks of up to 4 MiB is excused, and one unreadable map page or block of zeros excuses every `EIO`.
+`ENOSPC` on disks of up to 4 MiB is excused, as is one after the audit has paused all workers and a node has reported a full disk.
+One unreadable map page or block of zeros excuses every `EIO`.
 
 Seed 535 mounted old metadata disks although no commit had been answered since their copy. That fault now requires one.
 The ledger also records references from edits and reference lists, so it implies no commit. The seed was not replayed.

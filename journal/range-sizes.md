@@ -43,7 +43,7 @@ flattened children of hidden versions. So no stored map changes, and no reader k
 ## Costs and limits
 
 - A volume narrows at most three times. Each time its gateway opens it again, and the old map is later copied once,
-  except for [what older snapshots hold](bug-narrowing-keeps-data.md).
+  except for [what older snapshots hold](bugs/narrowing-keeps-data.md).
   Narrowing has run only in the simulator, with small ranges.
 - A large volume that is also full has narrow ranges, and scattered writes on it still make small chunks. So do
   volumes of several ranges from format version 1.

@@ -19,5 +19,6 @@ all repaired between 27 and 45 s after the kill. The peak rate is in [rebuild-ra
 | A failed job? | The chunk waits 10 s, and the shard hands out no repair for 100 ms. | An immediate retry, which keeps a lost chunk at the head of the queue. |
 | How fast? | Workers pull one chunk a job: 16 at once and 256 MiB/s of rebuilt fragments for each worker, and 64 at once for each shard. Repairs have their own slots. | Slots shared with compaction, which would let a rebuild fill the cluster with garbage. |
 
-Down times are volatile, so a new leader restarts the delay. Degraded segments are not repaired: they
+Down times are volatile. Followers track them too, and for a node that is down in the first view of a process,
+the delay [has elapsed](bugs/repair-delay-after-restarts.md). Degraded segments are not repaired: they
 are destaged, by their gateway or, without one, by a worker.

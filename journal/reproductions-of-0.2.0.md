@@ -20,12 +20,12 @@ The 120 scripts that pass unchanged, and 10 of their variants, passed again at c
 
 | Script | Reason | Test in this repository |
 |---|---|---|
-| `no_quorum_after_vacancies` | [Known issue](bug-quorum-after-vacancies.md): requests wait. `declare-lost` is now accepted. | `KnownIssueTest.FiveIntactReplicasHaveAQuorumAfterVacancies` |
-| `upgrade_with_dead_metadata_node` | Known issue: 0.1.0 records no vacancy, so the groups wait for `declare-lost`. The script omits the `cluster wait` with which [the upgrade](../docs/upgrades.md#from-010) now starts. | `known_issues/test_upgrade.py` |
+| `no_quorum_after_vacancies` | [Known issue](bugs/quorum-after-vacancies.md): requests wait. `declare-lost` is now accepted. | `MetadataQuorumTest.PrintedCommandRecoversFromVotersThatFailBeforeVacanciesAreFilled` |
+| `upgrade_with_dead_metadata_node` | Known issue: 0.1.0 records no vacancy, so the groups wait for `declare-lost`. The script omits the `cluster wait` with which [the upgrade](../docs/upgrades.md#from-010-or-020) now starts. | `known_issues/test_upgrade.py` |
 | `return_after_late_mounts` | Known issue: after the return, 0.1.0 reads the data, but writes stall with 9 usable hosts. | `known_issues/test_upgrade.py` |
-| `flatten_commits_unrepaired_chunks` with its variant, `leader_changes_multiply_flattening` | Their setup erases all metadata disks, and blank disks now [form a cluster only on command](bug-blank-cluster.md). They pass with `cluster form`. | `JobRedundancyTest` |
+| `flatten_commits_unrepaired_chunks` with its variant, `leader_changes_multiply_flattening` | Their setup erases all metadata disks, and blank disks now [form a cluster only on command](bugs/blank-cluster.md). They pass with `cluster form`. | `JobRedundancyTest` |
 | `narrowing_keeps_discarded_data`, `narrowing_makes_increment_full` | The same setup and correction. | `PartialFlattenTest` |
-| `gateway-descriptors-stall-all-volumes` | It waits for 950 connections with 1,024 descriptors, but the gateway [reserves a quarter](bug-descriptor-exhaustion.md), and accepts 732. Waiting for 700, it passed 3 of 3 runs, and still fails with 0.2.0. | `test_process_resources.py` |
+| `gateway-descriptors-stall-all-volumes` | It waits for 950 connections with 1,024 descriptors, but the gateway [reserves a quarter](bugs/descriptor-exhaustion.md), and accepts 732. Waiting for 700, it passed 3 of 3 runs, and still fails with 0.2.0. | `test_process_resources.py` |
 
 Two scripts that count as passing unchanged needed a second look:
 

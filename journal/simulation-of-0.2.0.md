@@ -5,10 +5,10 @@ commit 769a0e2, to show that they would have found them. "Alone" means that each
 
 | Bug | Fault and check | Result at 769a0e2 |
 |---|---|---|
-| [A job commits degraded chunks](bug-degraded-job-output.md) | `empty_disk_in_job` alone. No edit references a fragment that was erased over 3 s before. | 4 of 50 seeds: a flattening, two destages and a compaction |
-| [A late open](bug-late-open.md) | `requests_after_takeover`, and the model of the blocks | 1 of 500 seeds |
-| [A late map response](bug-late-map-response.md) | `reordered_map_loads` alone, and the model of the blocks | Seed 294, the only failure before the run was stopped. Its log shows a parent's tail that moves back. |
-| [Hung disks](bug-unusable-storage-node.md) and restart loops count as up | The progress round | 7 of 150 seeds |
+| [A job commits degraded chunks](bugs/degraded-job-output.md) | `empty_disk_in_job` alone. No edit references a fragment that was erased over 3 s before. | 4 of 50 seeds: a flattening, two destages and a compaction |
+| [A late open](bugs/late-open.md) | `requests_after_takeover`, and the model of the blocks | 1 of 500 seeds |
+| [A late map response](bugs/late-map-response.md) | `reordered_map_loads` alone, and the model of the blocks | Seed 294, the only failure before the run was stopped. Its log shows a parent's tail that moves back. |
+| [Hung disks](bugs/unusable-storage-node.md) and restart loops count as up | The progress round | 7 of 150 seeds |
 
 **Failed attempts.** `late_messages` delays random methods, and found neither late message in 400 seeds. Delays of a worker's
 responses by 1.5 s or more only made its jobs time out. With 0.7 s and no pause, no edit came 3 s after the erasure.

@@ -129,7 +129,7 @@ These remain open. Replay each seed at the commit of its run.
 | Not recorded | 9,300,001 to 9,300,400 | 0 |
 | e91353b | 9,310,001 to 9,313,000 | 0 |
 | 6145953 | 1 to 1,250 | 207, 410 and 834: the cluster group's leader was cut from the storage nodes. 511ddd7 targets that, and has a scripted test. |
-| e660660 | About 2,700 from 9,400,001, of a run of 10,000 that was stopped for lack of time | 9400914: [a refused export](bug-shard-missing-from-unconfirmed-view.md) |
+| e660660 | About 2,700 from 9,400,001, of a run of 10,000 that was stopped for lack of time | 9400914: [a refused export](bugs/shard-missing-from-unconfirmed-view.md) |
 | e660660 and cd68fd5, each with that fix | 1 to 1,250 | 0 |
 
 ## Wrong faults
@@ -160,10 +160,10 @@ Eight failed at 203bbba. None lost data or read a wrong value.
 
 | Seeds | Cause |
 |---|---|
-| 9500129, 9502306, 9507227 | [A wrong chain depth](bug-narrowed-chain-depth.md). |
-| 9500362 | [A replica never caught up](bug-abandoned-catch-up.md). |
-| 9502794 | [Repair never started](bug-restarted-repair-delay.md). |
-| 9504833 | [A gateway never started](bug-redirect-loop-at-start.md). |
+| 9500129, 9502306, 9507227 | [A wrong chain depth](bugs/narrowed-chain-depth.md). |
+| 9500362 | [A replica never caught up](bugs/abandoned-catch-up.md). |
+| 9502794 | [Repair never started](bugs/restarted-repair-delay.md). |
+| 9504833 | [A gateway never started](bugs/redirect-loop-at-start.md). |
 | 9502830 | The audit stopped all nodes of `metadata_addresses`, which had no replicas left, and restarted the gateways. Only real gateways store other addresses. It now leaves one of those nodes running. |
 | 9504877 | A storage node was declared down between the health check and `finalize-upgrade`, 1.3 s after the faults had ended. The command refused, as it must. The run now repeats it once, after the detection period. |
 

@@ -144,7 +144,7 @@ reads its blocks.
 ## Seeded bugs in 0.3.0
 
 The script replays each failing seed without the bug, because a failure of unchanged code once passed for a detection. A read
-is also [confirmed with the shard](bug-stopped-clock.md), so `no-read-fencing` removes both protections. No seed stops a clock, so
+is also [confirmed with the shard](bugs/stopped-clock.md), so `no-read-fencing` removes both protections. No seed stops a clock, so
 only `StoppedClockTest` needs the confirmation alone.
 
 | Bug at 203bbba | Failing seeds |

@@ -76,3 +76,41 @@ The same run wrote 986 MiB/s in 1 MiB requests, beside the raw disk's 1,219, and
 | Registered files and buffers | Their lookups are 0.5% and 0.9%, and buffers count as locked memory. |
 | Log writes of single sectors | Padding averages 2 KiB, beside appends of 25 KiB or more. |
 | Puts that share the log's flush | Their syncs are a tenth of the flushes or fewer. |
+
+## What is left for each wakeup
+
+The main job at a quarter of its size, on 10 cores of a shared machine, while every commit still had a witness round.
+
+A trace of 4 s showed 18,100 wakeups a second in the 12 nodes. Input caused 7,700, log writes 6,300, reads 1,200, and the slices
+and syncs of puts 430. The others served several of these. So an append has its minimum of two wakeups, and timers,
+sweeps and checkpoints do not count. A wakeup takes about 100 us:
+
+| | % |
+|---|---|
+| Kernel: disk submission / send / receive / sleep and wakeup | 17 / 12 / 5 / 8 |
+| Copies / cipher / checksums | 7 / 7 / 3 |
+| OpenSSL's record layer | 10 |
+| Our code and the rest, with no function above 1.1% | 31 |
+
+| Attempt | Result |
+|---|---|
+| Functions ordered by a profile of all roles, with `-ffunction-sections`. The 1,080 hottest then span 240 pages instead of 586. | 89-92 us beside 91-93, and with the groups exchanged 81-85 beside 81-83. The guess of one TLB miss for each page was wrong, or such misses are cheap. |
+| glibc copies with vectors instead of `rep movsb`, by a tunable. On this CPU, that instruction falls from 33 to 1.9 GB/s if the destination's page offset is 8 bytes above the source's. | The share of copies fell by about 2 points, from 10%. Node totals did not separate. Not kept. |
+| [Our own TLS records](tls-records.md), and [cipher](tls-cipher.md#cpus-without-avx-512) | 13 to 15%, and 5%. Both were removed. |
+
+Once the witnesses received commits beside the Raft round, the nodes had 11,800 wakeups a second and took 28 to 32 us for each operation.
+Copies, cipher and checksums were then a quarter of that. Not tried: decrypting an append into its log batch, which would save one copy of 2%.
+
+## What makes a durable write slow
+
+In that trace, 42,800 writes of storage and metadata nodes had a median of 0.7 ms, of which the disk took 0.12 ms for the data and 0.07 ms
+for each flush.
+
+| Cause | Evidence |
+|---|---|
+| Another program's writeback, in requests of 4 MiB | The p99 was 37 ms near such requests, and 2.6 ms elsewhere. |
+| A busy thread on the CPU of the disk's interrupt | Kernel workers of that CPU start every flush. In 7 of 9 sampled stalls of 4 to 8 ms, a gateway thread ran there, and reads completed meanwhile. See [time-slices.md](time-slices.md). |
+| An ext4 without a journal writes the inode before the flush | 10,500 such writes, of 0.1 ms each. They follow the file's modification time, which a process cannot disable. A block device has none. |
+
+Requests of 128 KiB and more, mostly slices of puts, had a median of 0.23 ms and a p99 of 2.3 ms at the disk. Appends that shared their
+wakeup with a read were no slower than others: the p99 was 2.6 ms for both.

@@ -1,5 +1,7 @@
 # One writer across restarts
 
+[ownership.md](ownership.md) has replaced this rule.
+
 ## Problem
 
 In 0.1.0 every attach of a volume printed one URI, and the newest connection that had written was the

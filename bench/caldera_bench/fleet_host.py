@@ -26,7 +26,8 @@ INTERVALS_PER_SECOND = 4  # In the timeline of `caldera bench`.
 
 def read_host_roles(inventory: Path, host: str) -> dict[str, str]:
     """Returns the role of each node of `host`, by name."""
-    lines = (line.partition("#")[0].split() for line in inventory.read_text().splitlines())
+    text = inventory.read_text("utf-8-sig")
+    lines = (line.partition("#")[0].split() for line in text.splitlines())
     roles = {words[0]: words[1] for words in lines
              if len(words) >= 3 and words[2].rpartition(":")[0] == host}
     if not roles:

@@ -3,8 +3,8 @@
 #include "api/openapi.h"
 #include "api/routes.h"
 #include "management/activity_json.h"
-#include "management/quorum_diagnosis.h"
-#include "management/recovery.h"
+#include "management/recovery/quorum_diagnosis.h"
+#include "management/recovery/recovery.h"
 #include "management/upgrade.h"
 
 namespace caldera::api::handlers {

@@ -21,6 +21,7 @@ Handler add_shards, list_schedules, set_schedule, delete_schedule, delete_snapsh
 Handler list_volume_groups, set_volume_group, delete_volume_group;
 Handler list_volumes, get_volume, create_volume, delete_volume, resize_volume, rename_volume;
 Handler set_volume_limits, flatten_volume, attach_volume, move_volume, detach_volume;
+Handler hand_over_volume;
 Handler list_snapshots, create_snapshot, create_snapshot_set, delete_snapshot;
 Handler clone_snapshot, roll_back_snapshot, attach_snapshot, detach_snapshot;
 Handler wait_until_up, declare_replicas_lost, force_quorum, resume_reclamation;

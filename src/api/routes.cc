@@ -22,12 +22,16 @@ constexpr Parameter kGateway{"gateway", kString, false, "A gateway or a group, b
 constexpr Parameter kMember{"gateway", kString, true, "The member that is to serve the volume"};
 constexpr Parameter kDeep{"deep", kBoolean, false, "Also verifies all checksums and parity"};
 constexpr Parameter kForce{"force", kBoolean, false, "Fences the holder and revokes its URI"};
-constexpr Parameter kForceDetach{"force", kBoolean, false, "Also if a writer is connected"};
+constexpr Parameter kForceDetach{"force", kBoolean, false, "Also with an owner or a writer"};
 constexpr Parameter kForceRemoval{"force", kBoolean, false, "Also a gateway that has volumes"};
 constexpr Parameter kForceRevocation{"force", kBoolean, false, "Also if a running node uses them"};
 constexpr Parameter kSerialNumbers{"serial_numbers", kStringList, false, "16 hexadecimal digits"};
 constexpr Parameter kWithoutRole{"without_role", kBoolean, false, "All that release 0.1.0 issued"};
 constexpr Parameter kShared{"shared", kBoolean, false, "Lets all connections write"};
+constexpr Parameter kReadOnly{"read_only", kBoolean, false, "The new client cannot write"};
+constexpr Parameter kHost{"host", kString, false, "The new client's host, for display"};
+constexpr Parameter kRevokedClient{"client", kInteger, false, "Revokes only this client's URI"};
+constexpr Parameter kNewOwner{"client", kInteger, true, "The new owner"};
 constexpr Parameter kIops{"iops", kInteger, false, "0 is unlimited"};
 constexpr Parameter kBandwidth{"bytes_per_second", kInteger, false, "0 is unlimited"};
 constexpr Parameter kBurst{"burst_seconds", kInteger, false, "How long idle credit accumulates"};
@@ -52,9 +56,27 @@ constexpr Parameter kAtomic{"atomic", kBoolean, false, "Takes `volumes` at one i
 constexpr Parameter kBase{"base", kString, true, "The snapshot to compare with: VOLUME@SNAPSHOT"};
 constexpr Parameter kKeepTime{"keep_seconds", kInteger, false, "Until it expires, default 7 days"};
 constexpr Parameter kRestoredName{"name", kString, false, "By default the former name"};
+constexpr Parameter kLeaveSchedules{"leave_schedules", kBoolean, false,
+                                    "Also if a schedule then no longer selects the volume"};
+constexpr Parameter kVolumeId{"volume_id", kString, false, "The `id` that the volume must have"};
+constexpr Parameter kSnapshotId{"snapshot_id", kString, false,
+                                "The `id` that the snapshot must have"};
+
+// Service::run_handler() checks these parameters.
+std::vector<Route> add_id_parameters(std::vector<Route> routes) {
+  for (Route& route : routes) {
+    if (!route.is_read_only() && route.path.starts_with("/v1/volumes/{volume}")) {
+      route.parameters.push_back(kVolumeId);
+      if (route.path.contains("{snapshot}")) {
+        route.parameters.push_back(kSnapshotId);
+      }
+    }
+  }
+  return routes;
+}
 
 // clang-format off
-const std::vector<Route> kRoutes = {
+const std::vector<Route> kRoutes = add_id_parameters({
     {"GET", "/v1/status", "get_status",
      "Get the health and the space of the cluster", {}, "Status", handlers::get_status},
     {"GET", "/v1/check", "check_cluster",
@@ -211,7 +233,7 @@ const std::vector<Route> kRoutes = {
     {"POST", "/v1/volumes/{volume}/resize", "resize_volume",
      "Grow a volume", {kSize}, "", handlers::resize_volume},
     {"POST", "/v1/volumes/{volume}/rename", "rename_volume",
-     "Rename a volume", {kName}, "", handlers::rename_volume},
+     "Rename a volume", {kName, kLeaveSchedules}, "", handlers::rename_volume},
     {"PUT", "/v1/volumes/{volume}/limits", "set_volume_limits",
      "Change the given rate limits, or remove all", {kIops, kBandwidth, kBurst}, "",
      handlers::set_volume_limits},
@@ -220,14 +242,17 @@ const std::vector<Route> kRoutes = {
     {"POST", "/v1/volumes/{volume}/move", "move_volume",
      "Move a volume within its gateway group", {kMember}, "", handlers::move_volume},
     {"POST", "/v1/volumes/{volume}/attach", "attach_volume",
-     "Attach a volume, and get its NBD URI", {kGateway, kForce, kShared}, "Attachment",
-     handlers::attach_volume},
+     "Attach a volume, and get its NBD URI", {kGateway, kForce, kShared, kReadOnly, kHost},
+     "Attachment", handlers::attach_volume},
     {"POST", "/v1/volumes/{volume}/detach", "detach_volume",
-     "Detach a volume, and revoke its URI", {kForceDetach}, "", handlers::detach_volume},
+     "Detach a volume, and revoke its URIs", {kForceDetach, kRevokedClient}, "",
+     handlers::detach_volume},
+    {"POST", "/v1/volumes/{volume}/handover", "hand_over_volume",
+     "Fence the owner, and make a client the owner", {kNewOwner}, "", handlers::hand_over_volume},
     {"PUT", "/v1/volumes/{volume}/protection", "protect_volume",
-     "Protect a volume from deletion", {}, "", handlers::protect_volume},
+     "Protect a volume from deletion and rollback", {}, "", handlers::protect_volume},
     {"DELETE", "/v1/volumes/{volume}/protection", "unprotect_volume",
-     "Allow the deletion of a volume", {}, "", handlers::unprotect_volume},
+     "Allow the deletion and rollback of a volume", {}, "", handlers::unprotect_volume},
 
     {"POST", "/v1/volumes/{volume}/trash", "move_to_trash",
      "Move a detached volume with its snapshots to the trash", {kKeepTime}, "",
@@ -235,7 +260,8 @@ const std::vector<Route> kRoutes = {
     {"GET", "/v1/trash", "list_trash",
      "List the volumes in the trash", {kLimit, kAfter, kSearch}, "TrashPage", handlers::list_trash},
     {"POST", "/v1/trash/{entry}/restore", "restore_from_trash",
-     "Restore a volume with its snapshots", {kRestoredName}, "", handlers::restore_from_trash},
+     "Restore a volume with its snapshots", {kRestoredName, kLeaveSchedules}, "",
+     handlers::restore_from_trash},
     {"DELETE", "/v1/trash/{entry}", "delete_from_trash",
      "Delete a volume in the trash at once", {}, "", handlers::delete_from_trash},
 
@@ -272,11 +298,11 @@ const std::vector<Route> kRoutes = {
     {"POST", "/v1/volumes/{volume}/snapshots/{snapshot}/rollback", "roll_back_snapshot",
      "Return a detached volume to a snapshot", {}, "", handlers::roll_back_snapshot},
     {"POST", "/v1/volumes/{volume}/snapshots/{snapshot}/attach", "attach_snapshot",
-     "Attach a snapshot, and get its read-only NBD URI", {kGateway}, "Attachment",
+     "Attach a snapshot, and get its read-only NBD URI", {kGateway, kHost}, "Attachment",
      handlers::attach_snapshot},
     {"POST", "/v1/volumes/{volume}/snapshots/{snapshot}/detach", "detach_snapshot",
-     "Detach a snapshot, and revoke its URI", {}, "", handlers::detach_snapshot},
-};
+     "Detach a snapshot, and revoke its URIs", {kRevokedClient}, "", handlers::detach_snapshot},
+});
 // clang-format on
 
 }  // namespace

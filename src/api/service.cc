@@ -6,6 +6,8 @@
 #include "base/counters.h"
 #include "base/log.h"
 #include "management/idempotency.h"
+#include "management/object_ids.h"
+#include "management/requests.h"
 
 namespace caldera::api {
 namespace {
@@ -211,6 +213,18 @@ Task<Result<Json>> Service::run_handler(const Route& route, const Json& argument
   if (!permit) {
     co_return make_error(ErrorCode::kOverloaded, "{} other operations are in progress",
                          options_.max_operation_count);
+  }
+  management::Attempt attempt;
+  if (arguments.contains("volume_id")) {
+    CO_RETURN_IF_ERROR(co_await management::ensure_attempt(context, attempt));
+    CO_RETURN_IF_ERROR(co_await management::check_volume_id(context, arguments.at("volume"),
+                                                            arguments.at("volume_id")));
+  }
+  if (arguments.contains("snapshot_id")) {
+    const management::SnapshotName name{arguments.at("volume"), arguments.at("snapshot")};
+    CO_RETURN_IF_ERROR(co_await management::ensure_attempt(context, attempt));
+    CO_RETURN_IF_ERROR(
+        co_await management::check_snapshot_id(context, name, arguments.at("snapshot_id")));
   }
   co_return co_await route.handler(context, arguments);
 }

@@ -17,7 +17,13 @@ SnapshotName get_snapshot_name(const Json& arguments) {
 management::AttachOptions get_attach_options(const Json& arguments) {
   return {.gateway = find_text(arguments, "gateway"),
           .is_forced = arguments.value("force", false),
-          .is_shared = arguments.value("shared", false)};
+          .is_shared = arguments.value("shared", false),
+          .is_read_only = arguments.value("read_only", false),
+          .host = arguments.value("host", "")};
+}
+
+ClientId get_client(const Json& arguments) {
+  return ClientId(arguments.at("client").get<uint64_t>());
 }
 
 Task<Result<Json>> run_attach(Task<Result<std::vector<management::Attachment>>> operation) {
@@ -130,8 +136,11 @@ Task<Result<Json>> resize_volume(Context context, const Json& arguments) {
 }
 
 Task<Result<Json>> rename_volume(Context context, const Json& arguments) {
-  return run_without_content(management::rename_volume(context, get_text(arguments, "volume"),
-                                                       get_text(arguments, "name")));
+  const auto rename = arguments.value("leave_schedules", false)
+                          ? management::rename_volume
+                          : management::rename_volume_within_schedules;
+  return run_without_content(
+      rename(context, get_text(arguments, "volume"), get_text(arguments, "name")));
 }
 
 Task<Result<Json>> flatten_volume(Context context, const Json& arguments) {
@@ -159,9 +168,19 @@ Task<Result<Json>> attach_volume(Context context, const Json& arguments) {
 }
 
 Task<Result<Json>> detach_volume(Context context, const Json& arguments) {
-  const auto detach = arguments.value("force", false) ? management::detach_volumes
-                                                      : management::detach_unused_volumes;
-  return run_without_content(detach(context, {get_text(arguments, "volume")}));
+  const std::string name = get_text(arguments, "volume");
+  const bool is_forced = arguments.value("force", false);
+  if (arguments.contains("client")) {
+    return run_without_content(
+        management::revoke_volume_client(context, name, get_client(arguments), is_forced));
+  }
+  const auto detach = is_forced ? management::detach_volumes : management::detach_unused_volumes;
+  return run_without_content(detach(context, {name}));
+}
+
+Task<Result<Json>> hand_over_volume(Context context, const Json& arguments) {
+  return run_without_content(
+      management::hand_over_volume(context, get_text(arguments, "volume"), get_client(arguments)));
 }
 
 Task<Result<Json>> list_snapshots(Context context, const Json& arguments) {
@@ -206,6 +225,10 @@ Task<Result<Json>> attach_snapshot(Context context, const Json& arguments) {
 }
 
 Task<Result<Json>> detach_snapshot(Context context, const Json& arguments) {
+  if (arguments.contains("client")) {
+    return run_without_content(management::revoke_snapshot_client(
+        context, get_snapshot_name(arguments), get_client(arguments)));
+  }
   return run_without_content(management::detach_snapshots(context, {get_snapshot_name(arguments)}));
 }
 
@@ -254,8 +277,11 @@ Task<Result<Json>> list_trash(Context context, const Json& arguments) {
 }
 
 Task<Result<Json>> restore_from_trash(Context context, const Json& arguments) {
-  return run_without_content(management::restore_from_trash(context, get_text(arguments, "entry"),
-                                                            find_text(arguments, "name")));
+  const auto restore = arguments.value("leave_schedules", false)
+                           ? management::restore_from_trash
+                           : management::restore_within_schedules;
+  return run_without_content(
+      restore(context, get_text(arguments, "entry"), find_text(arguments, "name")));
 }
 
 Task<Result<Json>> delete_from_trash(Context context, const Json& arguments) {

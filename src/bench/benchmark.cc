@@ -85,10 +85,16 @@ class Benchmark {
   Status run_thread(size_t thread_index) {
     ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
     LoadGenerator generator({loop->get_network(), loop->get_random()}, workload_);
-    RETURN_IF_ERROR(loop->run(add_volumes(generator, thread_index)));
+    Status status = run_steps(*loop, generator, thread_index);
+    loop->run(generator.disconnect_volumes());
+    return status;
+  }
+
+  Status run_steps(EventLoop& loop, LoadGenerator& generator, size_t thread_index) {
+    RETURN_IF_ERROR(loop.run(add_volumes(generator, thread_index)));
     if (workload_.prefills) {
       RETURN_IF_ERROR(begin_step(thread_index, "prefill"));
-      RETURN_IF_ERROR(loop->run(generator.transfer_all_blocks(nbd::Command::kWrite)));
+      RETURN_IF_ERROR(loop.run(generator.transfer_all_blocks(nbd::Command::kWrite)));
     }
     for (size_t phase = 0; phase < phases_.size(); ++phase) {
       RETURN_IF_ERROR(begin_step(thread_index, "warmup"));
@@ -98,14 +104,14 @@ class Benchmark {
       }
       const auto rate =
           workload_.rates.empty() ? std::nullopt : std::optional(workload_.rates[phase]);
-      ASSIGN_OR_RETURN(const PhaseStatistics statistics, loop->run(generator.run_phase(rate)));
+      ASSIGN_OR_RETURN(const PhaseStatistics statistics, loop.run(generator.run_phase(rate)));
       RETURN_IF_ERROR(begin_step(thread_index, "end"));
       const std::scoped_lock lock(mutex_);
       phases_[phase].merge(statistics);
     }
     if (workload_.reads_back) {
       RETURN_IF_ERROR(begin_step(thread_index, "read-back"));
-      RETURN_IF_ERROR(loop->run(generator.transfer_all_blocks(nbd::Command::kRead)));
+      RETURN_IF_ERROR(loop.run(generator.transfer_all_blocks(nbd::Command::kRead)));
     }
     return {};
   }

@@ -18,6 +18,11 @@ Task<Status> Connection::connect(Instant deadline) {
   co_return Status();
 }
 
+Task<> Connection::disconnect(Instant deadline) {
+  std::ignore =
+      co_await run_until_deadline(client_->call(nbd::Command::kDisconnect, 0, 0), deadline);
+}
+
 Task<Result<Buffer>> Connection::call(nbd::Command command, uint64_t offset, uint32_t length,
                                       Buffer data) {
   return reconnect_timeout_ == Duration::zero()

@@ -26,6 +26,9 @@ class Connection {
   Task<Result<Buffer>> call(nbd::Command command, uint64_t offset, uint32_t length,
                             Buffer data = {});
 
+  // Sends DISC, which releases a Caldera volume's ownership. No call may be in progress, or follow.
+  Task<> disconnect(Instant deadline);
+
  private:
   Task<Result<Buffer>> call_with_retries(nbd::Command command, uint64_t offset, uint32_t length,
                                          Buffer data);

@@ -5,9 +5,10 @@
 namespace caldera::bench {
 namespace {
 
-constexpr uint32_t kTransferRequestSize = kMiB;
 constexpr size_t kTransferQueueDepth = 8;
 constexpr size_t kTransferVolumeConcurrency = 2;
+constexpr int kMaxOffsetDrawCount = 64;  // A small volume may have no range without a write.
+constexpr Duration kDisconnectTimeout = 5s;
 constexpr Duration kConnectTimeout = 60s;
 
 // An open loop that is this far behind stops sending. Latency still counts from the intended time.
@@ -84,10 +85,18 @@ Task<Result<PhaseStatistics>> LoadGenerator::run_phase(std::optional<double> rat
   co_return std::move(statistics_);
 }
 
+Task<> LoadGenerator::disconnect_volumes() {
+  const Instant deadline = get_time() + kDisconnectTimeout;
+  for (Volume& volume : volumes_) {
+    operations_.spawn(volume.connection->disconnect(deadline));
+  }
+  co_await operations_.join();
+}
+
 Task<> LoadGenerator::transfer_remaining_blocks(Volume& volume, nbd::Command command) {
   while (status_ && volume.next_offset < volume.size) {
     const uint64_t offset = volume.next_offset;
-    const uint32_t length = std::min<uint64_t>(kTransferRequestSize, volume.size - offset);
+    const uint32_t length = std::min<uint64_t>(workload_.transfer_size, volume.size - offset);
     volume.next_offset += length;
     record_status(volume,
                   co_await (command == nbd::Command::kRead
@@ -127,17 +136,28 @@ Task<> LoadGenerator::run_closed_loop(Volume& volume) {
   }
 }
 
+uint64_t LoadGenerator::choose_offset(Volume& volume, uint32_t length, bool avoids_writes) const {
+  const uint64_t last_offset = volume.size - length;
+  if (workload_.is_sequential) {
+    return volume.next_offset > last_offset ? 0 : volume.next_offset;
+  }
+  for (int draw_count = 1;; ++draw_count) {
+    const uint64_t offset =
+        std::min(volume.units.draw_index(runtime_.random) * unit_size_, last_offset);
+    if (!avoids_writes || draw_count == kMaxOffsetDrawCount ||
+        !volume.verifier.has_write_in_flight(offset, length)) {
+      return offset;
+    }
+  }
+}
+
 Task<> LoadGenerator::run_operation(Volume& volume, Instant send_time) {
   const uint32_t length = workload_.sizes[size_indexes_(runtime_.random)].bytes;
-  const uint64_t last_offset = volume.size - length;
-  uint64_t offset = volume.next_offset > last_offset ? 0 : volume.next_offset;
-  if (!workload_.is_sequential) {
-    offset = std::min(volume.units.draw_index(runtime_.random) * unit_size_, last_offset);
-  }
-  volume.next_offset = offset + length;
-
   const double choice = runtime_.random.draw_fraction();
-  if (choice >= workload_.write_fraction + workload_.discard_fraction) {
+  const bool is_read = choice >= workload_.write_fraction + workload_.discard_fraction;
+  const uint64_t offset = choose_offset(volume, length, !is_read && workload_.avoids_overlaps);
+  volume.next_offset = offset + length;
+  if (is_read) {
     record_status(volume, co_await read_range(volume, offset, length, send_time));
     co_return;
   }
@@ -145,6 +165,9 @@ Task<> LoadGenerator::run_operation(Volume& volume, Instant send_time) {
       choice < workload_.write_fraction ? nbd::Command::kWrite : nbd::Command::kWriteZeroes;
   record_status(volume, co_await write_range(volume, command, offset, length, send_time));
   record_request(&Latencies::writes, statistics_.written_bytes, length, send_time);
+  if (length <= kMaxSmallWriteSize && send_time >= measurement_start_) {
+    statistics_.small_writes.add((get_time() - send_time).count());
+  }
   if (workload_.flush_interval != 0 && ++volume.write_count % workload_.flush_interval == 0) {
     record_status(volume, co_await flush_volume(volume));
     statistics_.flush_count += send_time >= measurement_start_ ? 1 : 0;

@@ -28,6 +28,9 @@ class LoadGenerator {
   // Runs the warmup and the measurement: open loop at a total `rate`, otherwise closed loop.
   Task<Result<PhaseStatistics>> run_phase(std::optional<double> rate);
 
+  // Sends DISC on every connection. It waits only briefly for the servers to close them.
+  Task<> disconnect_volumes();
+
  private:
   struct Volume {
     std::unique_ptr<Connection> connection;
@@ -44,6 +47,7 @@ class LoadGenerator {
   Task<> transfer_remaining_blocks(Volume& volume, nbd::Command command);
   Task<> run_open_loop(double rate);
   Task<> run_closed_loop(Volume& volume);
+  uint64_t choose_offset(Volume& volume, uint32_t length, bool avoids_writes) const;
   Task<> run_operation(Volume& volume, Instant send_time);
   Task<Status> read_range(Volume& volume, uint64_t offset, uint32_t length, Instant send_time);
   Task<Status> write_range(Volume& volume, nbd::Command command, uint64_t offset, uint32_t length,

@@ -16,6 +16,7 @@ void PhaseStatistics::merge(const PhaseStatistics& other) {
   for (size_t index = 0; index < other.timeline.size(); ++index) {
     timeline[index].merge(other.timeline[index]);
   }
+  small_writes.merge(other.small_writes);
   read_bytes += other.read_bytes;
   written_bytes += other.written_bytes;
   flush_count += other.flush_count;

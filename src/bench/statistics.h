@@ -10,6 +10,7 @@
 namespace caldera::bench {
 
 inline constexpr Duration kTimelineInterval = 250ms;
+inline constexpr uint32_t kMaxSmallWriteSize = 64 * 1024;
 
 // Successful requests. Latencies are in nanoseconds, from the intended send time.
 struct Latencies {
@@ -27,6 +28,7 @@ struct PhaseStatistics {
   std::optional<double> target_rate;
   Duration elapsed{};  // Until the last reply.
   std::vector<Latencies> timeline;
+  Histogram small_writes;  // Those of at most kMaxSmallWriteSize. They are in `timeline` too.
   uint64_t read_bytes = 0;
   uint64_t written_bytes = 0;
   uint64_t flush_count = 0;

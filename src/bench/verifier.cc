@@ -63,6 +63,16 @@ void Verifier::end_write(const Write& write) {
   }
 }
 
+bool Verifier::has_write_in_flight(uint64_t offset, uint32_t length) const {
+  for (uint64_t index = offset / unit_size_; index < (offset + length) / unit_size_; ++index) {
+    if (const auto unit = units_.find(index);
+        unit != units_.end() && unit->second.in_flight_count > 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
 Verifier::Bounds Verifier::begin_read(uint64_t offset, uint32_t length) const {
   Bounds bounds(length / unit_size_);
   for (size_t index = 0; index < bounds.size(); ++index) {

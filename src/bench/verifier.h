@@ -36,6 +36,7 @@ class Verifier {
   };
   Write begin_write(uint64_t offset, uint32_t length, MutableByteSpan data);
   void end_write(const Write& write);
+  bool has_write_in_flight(uint64_t offset, uint32_t length) const;
 
   Bounds begin_read(uint64_t offset, uint32_t length) const;
 

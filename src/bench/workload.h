@@ -4,6 +4,7 @@
 #include <numeric>
 #include <vector>
 
+#include "base/units.h"
 #include "nbd/wire.h"
 #include "runtime/clock.h"
 #include "runtime/tls_starter.h"
@@ -35,6 +36,9 @@ struct Workload {
   double volume_skew = 0;
   double block_skew = 0;
   bool is_sequential = false;
+  // Whether a random write draws another offset if it overlaps a write in flight, as a guest's page
+  // cache would. Fewer writes then hit the popular blocks, so the load leaves more garbage.
+  bool avoids_overlaps = false;
 
   // Open loop: one phase for each total rate, in operations per second, with Poisson arrivals.
   // If empty, one closed-loop phase with `queue_depth` requests in flight on each volume.
@@ -43,8 +47,9 @@ struct Workload {
   // Open loop: an arrival is this many requests to one volume.
   uint32_t burst_size = 1;
 
-  bool prefills = false;  // Write every block first.
-  Duration warmup = 0s;   // Before each phase's measurement.
+  uint32_t transfer_size = kMiB;  // Of the requests that prefill and read back.
+  bool prefills = false;          // Write every block first.
+  Duration warmup = 0s;           // Before each phase's measurement.
   Duration duration = 10s;
   bool reads_back = false;          // Read every block last.
   Duration reconnect_timeout = 0s;  // 0: a lost connection is an error.

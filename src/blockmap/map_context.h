@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "blockmap/background_fetcher.h"
 #include "blockmap/block_fetcher.h"
 #include "blockmap/range_search.h"
 #include "blockmap/tail.h"
@@ -59,6 +60,7 @@ struct MapContext {
   size_t borrowed_block_count = 0;  // By the ReadAhead. The cache has the rest of the budget.
   BlockCache block_cache;
   BlockFetcher blocks;
+  std::optional<BackgroundFetcher> background_blocks;  // For large reads, if it is set.
   RowReader rows;
   // The first missing block of each read of inherited data in progress. A read that misses the same
   // block waits for that read, and then tries the cache again.

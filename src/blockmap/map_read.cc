@@ -16,10 +16,30 @@ constexpr size_t kMaxCachedReadBlockCount = 32;
 // Other clones are likely to read the same inherited blocks, as when guests boot with readahead.
 constexpr size_t kMaxSharedReadBlockCount = 256;
 
+// For fewer missing blocks, two handoffs cost more than this thread saves.
+constexpr size_t kMinBackgroundBlockCount = 48;
+static_assert(kMinBackgroundBlockCount > kMaxCachedReadBlockCount);
+
 constexpr size_t kMaxIdleFragmentReadCount = 16;
 
 const Counter kReadBlocks("read_blocks");
 const Counter kMissedBlocks("read_missed_blocks");
+
+// Returns the number of distinct data fragments of chunks that hold `misses`.
+uint32_t count_fragment_reads(const BlockMissList& misses) {
+  std::vector<std::pair<std::pair<ShardId, ObjectId>, uint32_t>> fragments;
+  for (const BlockMiss& miss : misses) {
+    if (const Chunk* const chunk = miss.location->chunk.get()) {
+      const std::pair fragment(
+          miss.get_object(), miss.object_offset / std::max(get_row_count(chunk->block_count), 1U));
+      if (fragments.empty() || fragments.back() != fragment) {
+        fragments.push_back(fragment);
+      }
+    }
+  }
+  std::ranges::sort(fragments);
+  return fragments.size() - std::ranges::unique(fragments).size();
+}
 
 }  // namespace
 
@@ -36,7 +56,7 @@ void MapRead::start_read(std::shared_ptr<MapView> view, BlockInterval blocks) {
   start_version_ = view_->get_tail().get_last_version();
   blocks_.resize(blocks.end_block - blocks.first_block);
   reads_.resize(std::min(reads_.size(), kMaxIdleFragmentReadCount));
-  started_read_count_ = 0;
+  started_read_count_ = background_read_count_ = 0;
   pending_step_count_ = 1;
   kReadBlocks.add(blocks_.size());
 
@@ -104,6 +124,15 @@ BlockMissList MapRead::list_misses(const LocationList& locations) {
 // Takes over the step of the lookup.
 void MapRead::fetch_blocks(LocationList& locations) {
   BlockMissList misses = list_misses(locations);
+  if (view_->get_context().background_blocks && misses.size() >= kMinBackgroundBlockCount &&
+      std::ranges::none_of(locations, [&](const Location& location) {
+        return location.entry.kind != EntryKind::kZero && is_cacheable(*location.view);
+      })) {
+    kMissedBlocks.add(misses.size());
+    background_read_count_ = count_fragment_reads(misses);
+    tasks_.spawn(fetch_in_background(locations));
+    return;
+  }
   if (MapView* const source = misses.empty() ? view_.get() : misses.front().location->view;
       source != view_.get() && is_cacheable(*source)) {
     const BlockCache::Key key =
@@ -115,6 +144,19 @@ void MapRead::fetch_blocks(LocationList& locations) {
     shared_read_.emplace(view_->get_context(), key);
   }
   read_misses(misses);
+}
+
+// `locations` cover the whole read, and are valid only until the first suspension.
+Task<> MapRead::fetch_in_background(const LocationList& locations) {
+  auto blocks = co_await view_->get_context().background_blocks.value().fetch_blocks(
+      {locations.data(), locations.size()}, ReadPriority::kForeground);
+  if (!blocks) {
+    finish_step(std::unexpected(std::move(blocks).error()));
+    co_return;
+  }
+  CALDERA_ASSERT(blocks->size() == blocks_.size());
+  blocks_ = *std::move(blocks);
+  finish_step();
 }
 
 Task<> MapRead::wait_for_shared_read(BlockCache::Key key, LocationList locations) {

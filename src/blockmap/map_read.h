@@ -10,7 +10,7 @@ namespace caldera {
 
 // One attempt at a foreground read of a view. It takes blocks from the write buffer and the cache,
 // resolves the others, and reads them with one RowRead for each fragment. It starts a coroutine
-// only to load metadata or to read a segment.
+// only to load metadata, to read a segment, or to wait for a BackgroundFetcher.
 //
 // The caller derives from it, and may reuse it after its completion. Destruction cancels it.
 class MapRead {
@@ -23,7 +23,7 @@ class MapRead {
   // Each block is read as of some moment before the completion, which may be inline.
   void start_read(std::shared_ptr<MapView> view, BlockInterval blocks);
 
-  uint32_t get_fragment_read_count() const { return started_read_count_; }
+  uint32_t get_fragment_read_count() const { return started_read_count_ + background_read_count_; }
 
  private:
   class FragmentRead final : public RowRead {
@@ -51,6 +51,7 @@ class MapRead {
   Task<> finish_lookup(MapLookup lookup);
   BlockMissList list_misses(const LocationList& locations);
   void fetch_blocks(LocationList& locations);
+  Task<> fetch_in_background(const LocationList& locations);
   Task<> wait_for_shared_read(BlockCache::Key key, LocationList locations);
   void read_misses(BlockMissList& misses);
   size_t start_fragment_read(std::span<const BlockMiss> misses);
@@ -74,6 +75,7 @@ class MapRead {
   Status status_;
   uint32_t pending_step_count_ = 0;
   uint32_t started_read_count_ = 0;  // The other elements of `reads_` are kept for reuse.
+  uint32_t background_read_count_ = 0;
   std::vector<std::unique_ptr<FragmentRead>> reads_;
   std::optional<SharedRead> shared_read_;
   TaskScope tasks_;

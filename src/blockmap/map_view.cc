@@ -247,6 +247,13 @@ Task<Result<proto::MapHeader>> MapView::update_from_root() {
   CO_ASSIGN_OR_RETURN(const proto::MapRoot root, co_await load_root_without_tail());
   const proto::MapHeader& header = root.header();
   CO_RETURN_IF_ERROR(check_version_retained(header));
+  // A flattening does not copy the blocks of commits whose replies the writer may still await.
+  while (is_head() && !has_same_parent(header) &&
+         tail_.get_last_version() < Version(header.version())) {
+    co_await sleep_for(kRetryBackoff.min_delay);
+    CO_ASSIGN_OR_RETURN(const proto::MapRoot current, co_await load_root_without_tail());
+    CO_RETURN_IF_ERROR(check_version_retained(current.header()));
+  }
   if (Version(header.destaged_version()) < base_version ||
       (header.has_parent() && !parent_reference_)) {
     co_return abandon_after_restore();

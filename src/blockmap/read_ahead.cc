@@ -88,9 +88,12 @@ Task<> ReadAhead::run_window(std::shared_ptr<MapView> view, BlockInterval blocks
   context_.set_borrowed_block_count(context_.borrowed_block_count + block_count);
   if (MapLookup lookup(*view, blocks); co_await lookup.finish_search()) {
     const LocationList& locations = lookup.get_locations();
-    window->data = (co_await context_.blocks.fetch_blocks({locations.data(), locations.size()},
-                                                          ReadPriority::kBackground))
-                       .value_or(BufferChain());
+    const std::span<const Location> span(locations.data(), locations.size());
+    Task<Result<BufferChain>> fetch =
+        context_.background_blocks
+            ? context_.background_blocks->fetch_blocks(span, ReadPriority::kBackground)
+            : context_.blocks.fetch_blocks(span, ReadPriority::kBackground);
+    window->data = (co_await fetch).value_or(BufferChain());
   }
   window->is_loading = false;
   window->changed.notify_all();

@@ -236,6 +236,9 @@ class ChunkWriter::Upload {
         node,
         result ? Result<proto::NodeSpace>(result->body.space()) : std::unexpected(result.error()),
         space_class);
+    if (result) {
+      session_.record_incarnation(chunk.get_fragment_id(shard, index), result->body.incarnation());
+    }
     co_return result;
   }
 

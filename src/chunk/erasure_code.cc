@@ -44,8 +44,7 @@ CodingTables compute_tables(FragmentMask sources, FragmentMask targets) {
   Matrix<kWidth> inverse;
   CALDERA_ASSERT(gf_invert_matrix(source_rows.data(), inverse.data(), kWidth) == 0);
 
-  // Encoding the rows of `inverse` multiplies the matrices. gf_mul() must not be called here: the
-  // name would bind to an unrelated function of the statically linked libcrypto.
+  // Encoding the rows of `inverse` multiplies the matrices.
   Matrix<kParityFragmentCount> target_rows = select_rows<kParityFragmentCount>(generator, targets);
   Matrix<kParityFragmentCount> coefficients{};
   const int target_count = count_fragments(targets);

@@ -12,6 +12,7 @@ namespace caldera {
 namespace {
 
 constexpr size_t kMaxConcurrentReadCount = 16 * kFragmentCount;
+constexpr size_t kMaxConcurrentRebuildCount = 4;
 
 // As long as that of a put, so that a slow disk that has stored a fragment can also confirm it.
 constexpr Duration kVerificationTimeout = 30s;
@@ -129,12 +130,22 @@ Task<Status> move_fragments(ObjectIo& io, Session& session, NewFragments& added,
 
 }  // namespace
 
-Task<Status> verify_fragments(ClusterClient& cluster, ShardId shard,
-                              std::vector<NewFragments> chunks) {
-  const NodeErrors errors =
-      co_await find_failed_nodes(cluster, shard, chunks, kVerificationTimeout);
-  co_return errors.empty() ? Status()
-                           : make_error(ErrorCode::kUnavailable, "{}", errors.begin()->second);
+google::protobuf::RepeatedPtrField<proto::NodeIncarnation> list_incarnations(
+    const Session& session, std::span<const NewFragments> chunks) {
+  std::set<std::pair<NodeId, Incarnation>> entries;
+  for (const auto& [chunk, fragments, message] : chunks) {
+    for (const uint32_t index : list_fragments(fragments)) {
+      entries.emplace(chunk.placement[index],
+                      session.get_incarnation(chunk.get_fragment_id(session.get_shard(), index)));
+    }
+  }
+  google::protobuf::RepeatedPtrField<proto::NodeIncarnation> messages;
+  for (const auto& [node, incarnation] : entries) {
+    proto::NodeIncarnation& message = *messages.Add();
+    message.set_node(node.value);
+    message.set_incarnation(incarnation);
+  }
+  return messages;
 }
 
 Task<Status> restore_fragments(ObjectIo& io, Session& session, std::span<NewFragments> chunks,
@@ -158,8 +169,16 @@ Task<Status> restore_fragments(ObjectIo& io, Session& session, std::span<NewFrag
       continue;
     }
     Status rebuild_status;
-    for (auto added = chunks.begin(); rebuild_status && added != chunks.end(); ++added) {
-      rebuild_status = co_await move_fragments(io, session, *added, failed_nodes, reservations);
+    for (auto added = chunks.begin(); rebuild_status && added != chunks.end();) {
+      std::vector<Task<Status>> moves;
+      for (; added != chunks.end() && moves.size() < kMaxConcurrentRebuildCount; ++added) {
+        moves.push_back(move_fragments(io, session, *added, failed_nodes, reservations));
+      }
+      for (Status& move_status : co_await wait_for_all(std::move(moves))) {
+        if (rebuild_status) {
+          rebuild_status = std::move(move_status);
+        }
+      }
     }
     if (!rebuild_status && late_count == 0) {
       co_return make_error(ErrorCode::kUnavailable, "{}; the rebuild failed: {}", status.error(),

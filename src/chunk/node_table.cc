@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kMinReportLifetime = 2s;
 constexpr Duration kRejectionLifetime = 250ms;
 
+// ClusterView::live_bytes may omit the writes of this period, if they are many.
+constexpr Duration kLiveBytesAge = 3s;
+
 }  // namespace
 
 uint64_t NodeTable::Node::get_free_bytes() const {
@@ -69,6 +72,7 @@ void NodeTable::update(const ClusterClient& cluster, std::span<const NodeId> sus
   if (has_new_members || active_count != nodes_.size()) {
     update_members(cluster);
   }
+  update_live_limit(cluster);
   update_space(cluster, suspects);
 }
 
@@ -89,6 +93,25 @@ void NodeTable::update_members(const ClusterClient& cluster) {
   }
   rack_count_ = rack_indexes.size();
   copysets_ = derive_copysets(members);
+  live_limit_ = find_live_limit(cluster.get_storage_nodes());
+}
+
+// The live bytes have two upper bounds: the used bytes, and their last sum plus the recent growth
+// of the used bytes. Storage nodes report those with each write, so a fast load cannot overshoot.
+void NodeTable::update_live_limit(const ClusterClient& cluster) {
+  used_samples_.emplace_back(get_time(), used_bytes_);
+  while (used_samples_.size() > 1 && used_samples_[1].first <= get_time() - kLiveBytesAge) {
+    used_samples_.pop_front();
+  }
+  uint64_t down_bytes = 0;
+  for (const auto& [id, node] : nodes_) {
+    down_bytes += node.is_up ? 0 : node.space.used_bytes();
+  }
+  used_limit_ = subtract_saturating(live_limit_, down_bytes);
+  const uint64_t live_bytes = to_raw_bytes(cluster.get_live_bytes());
+  if (live_limit_ != kNoLiveLimit && live_bytes != 0 && live_bytes < live_limit_) {
+    used_limit_ = std::max(used_limit_, used_samples_.front().second + live_limit_ - live_bytes);
+  }
 }
 
 void NodeTable::record_space(NodeId node, const proto::NodeSpace& space) {
@@ -127,13 +150,13 @@ void NodeTable::update_space(const ClusterClient& cluster, std::span<const NodeI
       data_bytes += node.space.used_bytes();
     }
   }
-  const auto lacks_working_space = [&](const HostSpaces& hosts) {
+  const auto lacks_repair_space = [&](const HostSpaces& hosts) {
     return hosts.get_host_count() >= kFragmentCount &&
-           !has_working_space(data_bytes, hosts.compute_balanced_capacity());
+           !has_repair_space(data_bytes, hosts.compute_balanced_capacity());
   };
   has_outage_.reset();
   HostSpaces hosts = measure_hosts(suspects);
-  if (!suspects.empty() && lacks_working_space(hosts)) {
+  if (!suspects.empty() && lacks_repair_space(hosts)) {
     has_outage_ = true;
   } else if (!suspects.empty()) {
     hosts = measure_hosts({});
@@ -141,7 +164,7 @@ void NodeTable::update_space(const ClusterClient& cluster, std::span<const NodeI
   surplus_bytes_ = hosts.get_host_count() < kFragmentCount
                        ? 0
                        : available_bytes_ - hosts.measure_space().available_bytes;
-  if (!lacks_working_space(hosts) || !has_outage(cluster)) {
+  if (!lacks_repair_space(hosts) || !has_outage(cluster)) {
     conservation_start_time_.reset();
     peak_available_bytes_ = 0;
     return;
@@ -156,6 +179,7 @@ ClusterSpace NodeTable::get_space() const {
   ClusterSpace space = space_;
   space.used_bytes = used_bytes_;
   space.available_bytes = subtract_saturating(available_bytes_, surplus_bytes_);
+  space.is_at_live_limit = used_bytes_ >= used_limit_;
   return space;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <span>
 #include <vector>
@@ -50,6 +51,7 @@ class NodeTable {
   void update_members(const ClusterClient& cluster);
 
   void update_space(const ClusterClient& cluster, std::span<const NodeId> suspects);
+  void update_live_limit(const ClusterClient& cluster);
   HostSpaces measure_hosts(std::span<const NodeId> excluded) const;
 
   // Adds the space of `node` to the totals if `sign` is 1, or removes it if `sign` is -1.
@@ -63,7 +65,11 @@ class NodeTable {
   uint64_t used_bytes_ = 0;
   uint64_t surplus_bytes_ = 0;  // The available bytes that no stripe can fill, as of the last view.
   ClusterSpace space_;          // As of the last view.
-  // Both are from the start of an outage without working space.
+  uint64_t live_limit_ = kNoLiveLimit;
+  // At these `used_bytes_`, the live data may have reached `live_limit_`.
+  uint64_t used_limit_ = kNoLiveLimit;
+  std::deque<std::pair<Instant, uint64_t>> used_samples_;  // Of `used_bytes_`, at recent views.
+  // Both are from the start of an outage without repair space.
   std::optional<Instant> conservation_start_time_;
   uint64_t peak_available_bytes_ = 0;
   std::optional<bool> has_outage_;  // Computed on demand, once for each view.

@@ -48,6 +48,9 @@ std::vector<NodeId> StorageLinkMonitor::list_unreachable_nodes() const {
 }
 
 Task<> StorageLinkMonitor::probe_nodes_in_turn() {
+  // Gateways that start together do not probe the same node together. A new offset in each round
+  // would let two rounds pass between the probes of a node.
+  const uint64_t offset = cluster_.get_runtime().random();
   while (true) {
     std::vector<NodeId> nodes;
     for (const auto& [id, node] : cluster_.get_storage_nodes()) {
@@ -57,9 +60,7 @@ Task<> StorageLinkMonitor::probe_nodes_in_turn() {
       co_await cluster_.wait_for_view(Instant::max());
       continue;
     }
-    // Gateways that start together do not probe the same node together.
-    std::ranges::rotate(nodes,
-                        nodes.begin() + cluster_.get_runtime().random.draw_below(nodes.size()));
+    std::ranges::rotate(nodes, nodes.begin() + offset % nodes.size());
     Duration interval = std::max(kMinProbeInterval, kMinRoundDuration / std::ssize(nodes));
     if (!untested_nodes_) {
       untested_nodes_.emplace(nodes.begin(), nodes.end());

@@ -1,8 +1,8 @@
-add_caldera_module(cli caldera_api caldera_bench caldera_gateway caldera_metadata caldera_storage
-                   caldera_worker)
+add_caldera_module(cli caldera_api caldera_bench caldera_gateway caldera_metadata caldera_relay
+                   caldera_storage caldera_worker)
 
-# Only the C library and libisal.so.2 are linked dynamically. A copy of the latter next to the
-# executable takes precedence over the system's.
+# Only the C library, OpenSSL and libisal.so.2 are linked dynamically. A copy of the last next to
+# the executable takes precedence over the system's.
 add_executable(caldera main.cc)
 target_link_libraries(caldera PRIVATE caldera_cli)
 set_target_properties(caldera PROPERTIES BUILD_RPATH "$ORIGIN" INSTALL_RPATH "$ORIGIN")

@@ -5,7 +5,7 @@
 #include "cli/config/cluster_access.h"
 #include "cli/credential_directory.h"
 #include "management/context.h"
-#include "management/quorum_diagnosis.h"
+#include "management/recovery/quorum_diagnosis.h"
 #include "rpc/tls_loop.h"
 
 namespace caldera::cli {

@@ -3,8 +3,8 @@
 #include <map>
 
 #include "api/tokens.h"
-#include "cli/files.h"
 #include "management/names.h"
+#include "os/files.h"
 #include "rpc/credentials.h"
 
 namespace caldera::cli {

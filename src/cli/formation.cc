@@ -2,8 +2,8 @@
 
 #include <unistd.h>
 
-#include "cli/files.h"
 #include "metadata/recovery/recovery_methods.h"
+#include "os/files.h"
 
 namespace caldera::cli {
 namespace {
@@ -19,11 +19,8 @@ Status create_formation_marker(const std::filesystem::path& config_path) {
 }
 
 Task<Status> form_cluster(management::Context context, std::filesystem::path config_path) {
-  const auto response = co_await context.cluster.get_cluster_group().call(
-      methods::kFormCluster, {}, context.get_retry_options());
-  if (!has_error(response, ErrorCode::kUnsupported)) {  // Release 0.2.0 forms by itself.
-    CO_RETURN_IF_ERROR(response);
-  }
+  CO_RETURN_IF_ERROR(co_await context.cluster.get_cluster_group().call(
+      methods::kFormCluster, {}, context.get_retry_options()));
   const std::filesystem::path marker_path = get_marker_path(config_path);
   if (unlink(marker_path.c_str()) != 0 && errno != ENOENT) {
     co_return make_system_error(

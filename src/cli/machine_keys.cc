@@ -8,7 +8,7 @@
 
 #include "base/log.h"
 #include "base/scope_exit.h"
-#include "cli/files.h"
+#include "os/files.h"
 #include "protocol/failure_domain.h"
 #include "runtime/uring/socket_address.h"
 

@@ -3,8 +3,8 @@
 #include <mutex>
 
 #include "base/log.h"
-#include "cli/files.h"
 #include "cli/terminal.h"
+#include "os/files.h"
 #include "protocol/group_layout.h"
 #include "protocol/metadata_address_store.h"
 

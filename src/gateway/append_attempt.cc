@@ -63,6 +63,9 @@ void AppendAttempt::handle_reply(uint32_t fragment_index,
     ended_.notify_all();
     return;
   }
+  if (reply->payload.size() == sizeof(Incarnation)) {
+    incarnations_[fragment_index] = load_record<Incarnation>(reply->payload);
+  }
   durable_fragments_ |= 1U << fragment_index;
   const uint32_t durable_count = count_fragments(durable_fragments_);
   if (durable_count == kDataFragmentCount) {
@@ -78,6 +81,7 @@ void AppendAttempt::handle_reply(uint32_t fragment_index,
 void AppendAttempt::assign_segments(JournalBatch& batch) {
   CALDERA_ASSERT(is_complete() && positions_.size() == batch.groups.size());
   for (size_t index = 0; index < positions_.size(); ++index) {
+    positions_[index].segment->incarnations = incarnations_;
     batch.groups[index].segment = std::move(positions_[index].segment);
     batch.groups[index].segment_offset = positions_[index].block_offset;
     batch.groups[index].store_time = start_time_;

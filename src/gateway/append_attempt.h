@@ -53,6 +53,7 @@ class AppendAttempt {
   Instant start_time_ = get_time();
   std::optional<Duration> quorum_latency_;
   FragmentMask durable_fragments_ = 0;
+  FragmentIncarnations incarnations_{};
   bool has_failed_ = false;
   bool has_timed_out_ = false;
   std::array<AppendCall, kFragmentCount> calls_;

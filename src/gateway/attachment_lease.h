@@ -6,8 +6,10 @@
 #include "blockmap/map_view.h"
 #include "gateway/segment_list.h"
 #include "gateway/tail_handover.h"
+#include "gateway/write_pacer.h"
 #include "gateway/write_queue.h"
 #include "protocol/shard.pb.h"
+#include "runtime/semaphore.h"
 
 namespace caldera {
 
@@ -50,6 +52,10 @@ struct AttachmentLease : ListHook, std::enable_shared_from_this<AttachmentLease>
   TailHandover handover;
   Version requested_destage_version;  // The entries up to it are destaged at once.
   WaitQueue capacity_changed;         // See Destager::wait_for_capacity().
+  WritePacer::Account pacer_account;
+  // Each is held by the volume's first write among those that wait for the resource.
+  Semaphore buffer_lock{1};
+  Semaphore throttle_lock{1};
   // Shared with the Volume until the lease ends, after which that may be on another thread.
   std::shared_ptr<WaitQueue> state_changed;
 };

@@ -10,6 +10,7 @@
 #include "gateway/attachment_lease.h"
 #include "gateway/block_locks.h"
 #include "nbd/operation.h"
+#include "protocol/ownership.h"
 #include "protocol/write_records.h"
 #include "runtime/future.h"
 
@@ -28,8 +29,9 @@ struct BlockWrite : ListHook {
 
   uint64_t first_block = 0;
   uint32_t block_count = 0;
-  Buffer data;           // Empty for zeros.
-  bool is_copy = false;  // Of a committed write that has lost fragments.
+  ClientInstance instance;  // That issued it, unless it is a copy.
+  Buffer data;              // Empty for zeros.
+  bool is_copy = false;     // Of a committed write that has lost fragments.
   // For a copy: an overlapping write has been submitted, so no further commit may include the copy.
   bool is_superseded = false;
   // Of the requests whose bytes it has. Empty if none has a sender.

@@ -8,9 +8,11 @@
 
 namespace caldera {
 
+// Returns the segment or the chunk of `group`, which must have one, for has_all_fragments().
+Location make_group_location(const WriteGroup& group);
+
 // Sends `request`, the commit of `groups`, as ClusterClient::commit() does without a deadline.
-// Repair does not see the objects of `groups`, so this verifies them while the shard does not
-// answer. It fails with kUnavailable if one has lost a fragment.
+// It answers the leader's challenges, and fails with kUnavailable if an object has lost a fragment.
 Task<Result<CommitResults>> send_commit(ClusterClient& cluster, std::string_view request,
                                         std::span<const WriteGroup> groups, RetryOptions options);
 

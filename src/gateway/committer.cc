@@ -47,6 +47,25 @@ std::vector<WriteRecord> assign_write_records(WriteGroup& group, Version version
   return records;
 }
 
+const Placement* find_placement(const WriteGroup& group) {
+  if (group.segment) {
+    return group.segment->placement.get();
+  }
+  return group.chunk ? &group.chunk->chunk.placement : nullptr;
+}
+
+FragmentIncarnations get_incarnations(const Session& session, const WriteGroup& group) {
+  if (group.segment) {
+    return group.segment->incarnations;
+  }
+  FragmentIncarnations incarnations{};
+  for (uint32_t index = 0; group.chunk && index < kFragmentCount; ++index) {
+    incarnations[index] =
+        session.get_incarnation(group.chunk->chunk.get_fragment_id(session.get_shard(), index));
+  }
+  return incarnations;
+}
+
 // Assigns versions to the writes, and returns the request that commits them.
 std::string build_request(const Session& session, std::span<WriteGroup> groups) {
   CommitBuilder builder(session.get_shard(), session.get_id());
@@ -57,9 +76,10 @@ std::string build_request(const Session& session, std::span<WriteGroup> groups) 
                      .epoch = lease.epoch,
                      .base_version = lease.sent_version,
                      .segment_sequence = group.segment ? group.segment->id.sequence : 0},
-                    group.segment ? group.segment->placement.get() : nullptr,
+                    find_placement(group),
                     group.chunk ? std::span(&group.chunk->chunk, 1) : std::span<Chunk>(),
-                    assign_write_records(group, lease.sent_version), lease.attachment);
+                    assign_write_records(group, lease.sent_version), lease.attachment,
+                    get_incarnations(session, group));
     group.visit_entries([&](const MapEntry& entry, BlockWrite& write, uint32_t /*block_index*/) {
       builder.add_entry({.first_block = entry.first_block,
                          .block_count = entry.block_count,
@@ -103,15 +123,10 @@ void apply_to_view(WriteGroup& group, const MapCommitResult& result) {
 }
 
 void require_verification(WriteGroup& group) {
-  Location location{.shard = group.lease->session->get_session().get_shard()};
-  if (group.chunk) {
-    location.chunk = std::make_shared<Chunk>(group.chunk->chunk);
-  } else if (group.segment) {
-    location.segment = std::make_shared<Segment>(
-        Segment{.id = group.segment->id, .placement = *group.segment->placement});
-  } else {
+  if (!group.chunk && !group.segment) {
     return;
   }
+  Location location = make_group_location(group);
   group.visit_entries([&](const MapEntry& entry, BlockWrite& write, uint32_t block_index) {
     if (block_index == 0) {
       location.entry = entry;
@@ -182,7 +197,8 @@ Task<> Committer::run_commit(Queue& queue, std::vector<WriteGroup> groups) {
     may_be_applied |= has_outcome(results, proto::CommitResponse::APPLIED);
     results = co_await send_commit(cluster_, request, groups, options);
   }
-  kCommitStage.add(get_cached_time() - start_time);
+  last_latency_ = get_cached_time() - start_time;
+  kCommitStage.add(last_latency_);
   CALDERA_ASSERT(!results || results->size() == groups.size());
   for (size_t index = 0; index < groups.size(); ++index) {
     finish_group(

@@ -18,6 +18,8 @@ class Committer {
   // The groups of one loop iteration share a request.
   void submit(WriteGroup&& group);
 
+  Duration get_last_latency() const { return last_latency_; }
+
  private:
   // The commits of one session, which are resolved in the order in which they were sent.
   struct Queue {
@@ -35,6 +37,7 @@ class Committer {
   ClusterClient& cluster_;
   Destager& destager_;
   std::map<std::pair<ShardId, SessionId>, Queue> queues_;
+  Duration last_latency_{};  // Of a commit.
   Callback send_callback_{[this] { send_waiting_commits(); }};
   TaskScope commits_;
 };

@@ -12,8 +12,11 @@ namespace {
 
 const StageHistogram kDestageStage("destage");
 
-// Destaging starts at this share of a budget, and writes wait at the whole budget.
-constexpr double kStartPressure = 0.85;
+// The share of the budget above kPacingFill. Small tails may exceed the budget by as much, and one
+// destage takes at most as much.
+constexpr double kHeadroom = 1 - BufferBudget::kPacingFill;
+// Busy volumes wait at a fill of 1, and the others only at this.
+constexpr double kMaxQuietFill = 1.05;
 
 // Zero and chunk entries cost little memory, but delay the reclamation of what they replace.
 constexpr uint64_t kMaxExtentBlockCount = 64 * kMiB / kBlockSize;
@@ -32,9 +35,7 @@ constexpr Duration kMinScanInterval = 1ms;
 // A scan yields one candidate for this many volumes, so its cost for each destage is constant.
 constexpr size_t kEntriesPerCandidate = 64;
 
-// Each running destage raises the pressure at which the next one starts by what it will free, up to
-// this. So few large ones run at a time, and as many small ones as their latency requires.
-constexpr double kMaxPressureStep = (1 - kStartPressure) / 4;
+constexpr double kMaxLargeDestageCount = 4;
 
 const Tail& get_tail(const AttachmentLease& lease) { return lease.view->get_tail(); }
 
@@ -46,21 +47,18 @@ uint64_t get_admitted_entry_count(const AttachmentLease& lease) {
   return get_tail(lease).get_usage().entry_count + lease.pending_entry_count;
 }
 
-// A thread can always start to write, which makes the others destage.
-template <typename Count>
-Count get_remaining_budget(Count budget, uint64_t other_threads_usage) {
-  return budget - std::min(static_cast<Count>(other_threads_usage), budget * 15 / 16);
+uint64_t get_buffer_block_count(const GatewayOptions& options) {
+  return std::max<uint64_t>(options.write_buffer_size / kBlockSize, 1);
 }
 
 }  // namespace
 
-Destager::Destager(MapContext& context, SharedUsage& shared_usage, IoJobRunner run_job,
-                   const GatewayOptions& options)
+Destager::Destager(MapContext& context, IoJobRunner run_job, const GatewayOptions& options)
     : context_(context),
       run_job_(std::move(run_job)),
       options_(options.destage),
-      shared_usage_(shared_usage),
-      gateway_buffer_block_budget_(std::max<uint64_t>(options.write_buffer_size / kBlockSize, 1)),
+      budget_(get_buffer_block_count(options),
+              get_buffer_block_count(options) * options_.journal_to_buffer_ratio),
       read_cache_size_(options.read_cache_size) {
   timer_.spawn(run_timer());
 }
@@ -69,14 +67,30 @@ void Destager::add_lease(std::shared_ptr<AttachmentLease> lease) {
   entries_.push_back({std::move(lease)});
 }
 
+bool Destager::has_small_tail(const AttachmentLease& lease) const {
+  return budget_.get_fill(get_tail(lease).get_usage()) * static_cast<double>(entries_.size()) <
+         kHeadroom;
+}
+
 bool Destager::has_capacity(const AttachmentLease& lease) const {
-  const TailUsage& usage = get_tail(lease).get_usage();
+  const double max_fill = pacer_.is_busy(lease.pacer_account) ? 1 : kMaxQuietFill;
   return !lacks_space_for_padding_ &&
          get_admitted_entry_count(lease) < options_.max_tail_entry_count &&
-         (get_pressure(context_.head_usage, journal_budget_.max_block_count) < 1 ||
-          get_pressure(usage, journal_budget_.max_block_count) *
-                  static_cast<double>(entries_.size()) <
-              1 - kStartPressure);
+         (budget_.get_fill(context_.head_usage) < max_fill || has_small_tail(lease));
+}
+
+Duration Destager::get_write_delay(const AttachmentLease& lease) {
+  const double fill = budget_.get_fill(context_.head_usage);
+  pacer_.set_severity((fill - BufferBudget::kPacingFill) / kHeadroom, get_cached_time());
+  return fill <= BufferBudget::kPacingFill || has_small_tail(lease)
+             ? Duration::zero()
+             : pacer_.get_delay(lease.pacer_account);
+}
+
+void Destager::record_write(AttachmentLease& lease, uint64_t entry_count, uint64_t block_count) {
+  admitted_entry_count_ += entry_count;
+  budget_.record_write(block_count);
+  pacer_.record_write(lease.pacer_account, has_small_tail(lease) ? 0 : entry_count);
 }
 
 bool Destager::has_reserve_for_zeros(const AttachmentLease& lease) const {
@@ -85,8 +99,7 @@ bool Destager::has_reserve_for_zeros(const AttachmentLease& lease) const {
                           get_time() - running_entries_.front()->start_time > kStallThreshold;
   return (has_last_destage_failed_ || is_stalled || lacks_space_for_padding_) &&
          get_admitted_entry_count(lease) < options_.max_tail_entry_count + reserve &&
-         shared_usage_.entry_count <
-             gateway_buffer_block_budget_ * options_.journal_to_buffer_ratio + reserve;
+         context_.head_usage.entry_count < budget_.get_max_journal_block_count() + reserve;
 }
 
 WaitQueue::Awaiter Destager::wait_for_capacity(const std::shared_ptr<AttachmentLease>& lease) {
@@ -118,12 +131,6 @@ void Destager::request_all() {
     entry.lease->request_destage();
   }
   start_callback_.schedule_last();
-}
-
-double Destager::get_pressure(const TailUsage& usage, double entry_budget) const {
-  return std::max(
-      static_cast<double>(usage.buffered_block_count) / static_cast<double>(buffer_block_budget_),
-      static_cast<double>(usage.entry_count) / entry_budget);
 }
 
 bool Destager::is_due(const AttachmentLease& lease, Instant now) const {
@@ -166,25 +173,37 @@ bool Destager::is_session_stalled(const AttachmentLease& lease) const {
   });
 }
 
+// The weights sum to 1 for a few large destages, or for as many small ones as fit in the budget
+// above the start pressure.
 void Destager::count_running_destages() {
   running_count_ = 0;
-  running_pressure_ = 0;
+  running_usage_ = {};
+  running_weight_ = 0;
   for (const Entry* entry : running_entries_) {
     if (has_read_lease(*entry->lease)) {
       ++running_count_;
-      running_pressure_ += entry->pressure_step;
+      running_usage_.entry_count += entry->prefix_usage.entry_count;
+      running_usage_.buffered_block_count += entry->prefix_usage.buffered_block_count;
+      running_weight_ +=
+          std::min(budget_.get_pressure(entry->prefix_usage) / (1 - budget_.get_start_pressure()),
+                   1 / kMaxLargeDestageCount);
     }
   }
 }
 
 bool Destager::may_start_destage() const {
   return running_count_ < options_.max_concurrency &&
-         kStartPressure + running_pressure_ + kMaxPressureStep / 2 < 1;
+         running_weight_ + 0.5 / kMaxLargeDestageCount < 1;
 }
 
+// What the running destages will free does not count, so destages start at the rate of the writes.
 bool Destager::needs_another_destage() const {
-  return get_pressure(context_.head_usage, journal_budget_.target_block_count) >=
-         kStartPressure + running_pressure_;
+  const TailUsage& usage = context_.head_usage;
+  return budget_.get_pressure(
+             {.entry_count = subtract_saturating(usage.entry_count, running_usage_.entry_count),
+              .buffered_block_count = subtract_saturating(usage.buffered_block_count,
+                                                          running_usage_.buffered_block_count)}) >=
+         budget_.get_start_pressure();
 }
 
 // Each set of candidates has its own, so a scan that pacing leaves empty postpones no other.
@@ -249,19 +268,30 @@ void Destager::start_destages() {
 }
 
 // Pressure takes only the older half of a tail, because the newer half still absorbs overwrites.
-Task<TailPrefix> Destager::choose_prefix(const AttachmentLease& lease, bool is_due) const {
-  const Tail& tail = get_tail(lease);
-  const size_t entry_count =
-      is_due ? kMaxPrefixEntryCount
-             : std::clamp(tail.get_items().size() / 2, kMinPrefixEntryCount, kMaxPrefixEntryCount);
-  return copy_tail_prefix(tail, lease.view->get_range_block_count(), entry_count,
-                          get_max_block_count());
+size_t Destager::choose_prefix_length(const Tail& tail, bool is_due) const {
+  const Tail::ItemList& items = tail.get_items();
+  size_t count = is_due ? kMaxPrefixEntryCount
+                        : std::clamp(items.size() / 2, kMinPrefixEntryCount, kMaxPrefixEntryCount);
+  // The rest of a segment would keep all of it in the nodes' logs until the next destage.
+  while (count < items.size() && items[count].entry.kind == EntryKind::kJournal &&
+         items[count].entry.object == items[count - 1].entry.object) {
+    ++count;
+  }
+  return std::min(count, items.size());
+}
+
+TailUsage Destager::estimate_prefix_usage(const Tail& tail, size_t entry_count) const {
+  const TailUsage& usage = tail.get_usage();
+  const uint64_t block_count = usage.buffered_block_count * entry_count / tail.get_items().size();
+  const uint64_t max_block_count = get_max_block_count();
+  return {.entry_count = entry_count * max_block_count / std::max(block_count, max_block_count),
+          .buffered_block_count = std::min(block_count, max_block_count)};
 }
 
 // A destage frees its blocks only at its end, so it takes no more than writes can buffer meanwhile.
 uint32_t Destager::get_max_block_count() const {
-  const auto headroom = static_cast<uint64_t>((1 - kStartPressure) *
-                                              static_cast<double>(gateway_buffer_block_budget_));
+  const auto headroom =
+      static_cast<uint64_t>(kHeadroom * static_cast<double>(budget_.get_buffer_block_count()));
   return std::min<uint64_t>({options_.max_block_count, fitting_block_count_,
                              get_relocatable_block_count(context_.io),
                              std::max(headroom, kMinPrefixBlockLimit)});
@@ -281,12 +311,15 @@ Task<> Destager::run_destage(Entry& entry) {
             std::min<size_t>(get_tail(lease).get_items().size(), options_.max_block_count);
     pacing_callback_.schedule_at(next_deferrable_time_);
   }
-  entry.pressure_step =
-      std::min(get_pressure(get_tail(lease).get_usage(), journal_budget_.target_block_count),
-               kMaxPressureStep);
+  const size_t entry_count = choose_prefix_length(get_tail(lease), is_tail_due);
+  const uint64_t previous_admitted_count = admitted_entry_count_;
+  entry.prefix_usage = estimate_prefix_usage(get_tail(lease), entry_count);
+  const double pressure_per_entry = budget_.get_pressure(context_.head_usage) /
+                                    static_cast<double>(context_.head_usage.entry_count);
   running_entries_.push_back(&entry);
   count_running_destages();
-  TailPrefix prefix = co_await choose_prefix(lease, is_tail_due);
+  TailPrefix prefix = co_await copy_tail_prefix(
+      get_tail(lease), lease.view->get_range_block_count(), entry_count, get_max_block_count());
   const size_t item_count = prefix.items.size();
   co_await lease.segments.seal_segments();
   const Status status = co_await destage_prefix(*lease.view, lease.session->get_session(),
@@ -301,6 +334,8 @@ Task<> Destager::run_destage(Entry& entry) {
                            kMinFittingBlockCount, kMaxChunkBlockCount);
   if (status) {
     last_success_ = {append_time, get_time()};
+    budget_.record_destage(pressure_per_entry *
+                           static_cast<double>(admitted_entry_count_ - previous_admitted_count));
   } else {
     entry.retry_time = get_time() + kRetryDelay;
     if (has_error(status, ErrorCode::kTimeout)) {
@@ -314,7 +349,7 @@ Task<> Destager::run_destage(Entry& entry) {
   std::erase(running_entries_, &entry);
   count_running_destages();
   lease.capacity_changed.notify_all();
-  if (is_out_of_space_ || get_pressure(context_.head_usage, journal_budget_.max_block_count) < 1) {
+  if (is_out_of_space_ || budget_.get_fill(context_.head_usage) < kMaxQuietFill) {
     wake_throttled_writes();
   }
   start_callback_.schedule_last();
@@ -324,35 +359,18 @@ Task<> Destager::run_destage(Entry& entry) {
 // periodic adjustment would evict thousands of blocks at once.
 void Destager::update_budgets() {
   const TailUsage& usage = context_.head_usage;
-  const TailUsage previous = std::exchange(published_usage_, usage);
-  const uint64_t entry_count = shared_usage_.entry_count +=
-      usage.entry_count - previous.entry_count;
-  const uint64_t block_count = shared_usage_.buffered_block_count +=
-      usage.buffered_block_count - previous.buffered_block_count;
-  const uint64_t padding_count = shared_usage_.padding_block_count +=
-      usage.padding_block_count - previous.padding_block_count;
-  lacks_space_for_padding_ = !has_space_for_padding(
-      context_.io.nodes.get_space(), context_.io.cluster.get_storage_nodes().size(), padding_count);
-  buffer_block_budget_ =
-      get_remaining_budget(gateway_buffer_block_budget_, block_count - usage.buffered_block_count);
-  journal_budget_ = {get_remaining_budget(gateway_journal_budget_.target_block_count,
-                                          entry_count - usage.entry_count),
-                     get_remaining_budget(gateway_journal_budget_.max_block_count,
-                                          entry_count - usage.entry_count)};
-  const uint64_t cache_size =
-      read_cache_size_ == 0
-          ? 0
-          : read_cache_size_ +
-                subtract_saturating(gateway_buffer_block_budget_, block_count) * kBlockSize;
+  lacks_space_for_padding_ = !has_space_for_padding(context_.io.nodes.get_space(),
+                                                    context_.io.cluster.get_storage_nodes().size(),
+                                                    usage.padding_block_count);
+  const uint64_t unused_block_count =
+      subtract_saturating(budget_.get_buffer_block_count(), usage.buffered_block_count);
   context_.set_block_cache_size(
-      static_cast<size_t>(cache_share_ * static_cast<double>(cache_size)));
+      read_cache_size_ == 0 ? 0 : read_cache_size_ + unused_block_count * kBlockSize);
 }
 
 Task<> Destager::run_timer() {
   while (true) {
-    gateway_journal_budget_ =
-        compute_journal_budget(context_.io.nodes.get_space(),
-                               gateway_buffer_block_budget_ * options_.journal_to_buffer_ratio);
+    budget_.update(context_.io.nodes.get_space(), context_.head_usage, kTimerInterval);
     update_budgets();
     if (lacks_space_for_padding_) {
       request_all();

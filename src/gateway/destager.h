@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <atomic>
 #include <list>
 #include <memory>
 #include <vector>
@@ -9,24 +8,16 @@
 #include "blockmap/tail_prefix.h"
 #include "chunk/io_job.h"
 #include "gateway/attachment_lease.h"
+#include "gateway/buffer_budget.h"
 #include "gateway/options.h"
 
 namespace caldera {
 
-// The sum of the TailUsage of all threads of a gateway.
-struct SharedUsage {
-  std::atomic<uint64_t> entry_count;
-  std::atomic<uint64_t> buffered_block_count;
-  std::atomic<uint64_t> padding_block_count;
-};
-
-// Keeps the tails of a thread's volumes within the write buffer and the journal budget. It destages
-// as late as they allow, because a block that is overwritten first is never destaged. A
-// thread may use whatever the other threads leave of those budgets.
+// Keeps the tails of a gateway's volumes within its BufferBudget. It destages as late as that
+// allows, because a block that is overwritten first is never destaged.
 class Destager {
  public:
-  Destager(MapContext& context, SharedUsage& shared_usage, IoJobRunner run_job,
-           const GatewayOptions& options);
+  Destager(MapContext& context, IoJobRunner run_job, const GatewayOptions& options);
 
   // Destages `lease` until it ends.
   void add_lease(std::shared_ptr<AttachmentLease> lease);
@@ -34,6 +25,12 @@ class Destager {
   // Whether `lease` may start a write. A volume with a small tail always may, so that a busy volume
   // cannot starve it.
   bool has_capacity(const AttachmentLease& lease) const;
+
+  // Returns how long `lease` should delay a write for which it has capacity.
+  Duration get_write_delay(const AttachmentLease& lease);
+
+  // Call for each submitted write, with the entries that it adds and its blocks of data.
+  void record_write(AttachmentLease& lease, uint64_t entry_count, uint64_t block_count);
 
   // Whether `lease` may write zeros without capacity, because destages fail or wait. Zeros need
   // neither the buffer nor storage nodes, and shrink a destage that lacks space.
@@ -59,14 +56,11 @@ class Destager {
   // Destages every tail, which frees the journal's space.
   void request_all();
 
-  // Sets this thread's fraction of the gateway's read cache.
-  void set_cache_share(double share) { cache_share_ = share; }
-
  private:
   struct Entry {
     std::shared_ptr<AttachmentLease> lease;
     bool is_running = false;
-    double pressure_step = 0;  // These two are of the running destage.
+    TailUsage prefix_usage;  // These two are of the running destage.
     Instant start_time;
     Instant retry_time;
   };
@@ -77,9 +71,9 @@ class Destager {
     Instant next_scan_time;
   };
 
-  // Returns the used share of the write buffer or of `entry_budget`, whichever is greater.
-  double get_pressure(const TailUsage& usage, double entry_budget) const;
-  Task<TailPrefix> choose_prefix(const AttachmentLease& lease, bool is_due) const;
+  bool has_small_tail(const AttachmentLease& lease) const;
+  size_t choose_prefix_length(const Tail& tail, bool is_due) const;
+  TailUsage estimate_prefix_usage(const Tail& tail, size_t entry_count) const;
   uint32_t get_max_block_count() const;
   void update_budgets();
   bool is_due(const AttachmentLease& lease, Instant now) const;
@@ -99,21 +93,17 @@ class Destager {
   MapContext& context_;
   IoJobRunner run_job_;
   DestageOptions options_;
-  SharedUsage& shared_usage_;
-  TailUsage published_usage_;  // This thread's part of `shared_usage_`.
-  uint64_t gateway_buffer_block_budget_;
-  JournalBudget gateway_journal_budget_;  // Each entry of a tail counts as one block.
+  BufferBudget budget_;
+  WritePacer pacer_;
   uint64_t read_cache_size_;
-  double cache_share_ = 1;
-  // Of this thread.
-  uint64_t buffer_block_budget_ = 0;
-  JournalBudget journal_budget_;
+  uint64_t admitted_entry_count_ = 0;
   std::list<Entry> entries_;
   std::vector<const Entry*> running_entries_;
-  // The count and the pressure steps of those whose session has a read lease. The others may wait
-  // for their shard without a limit.
+  // These three cover those whose session has a read lease. The others may wait for their shard
+  // without a limit.
   size_t running_count_ = 0;
-  double running_pressure_ = 0;
+  TailUsage running_usage_;
+  double running_weight_ = 0;  // See count_running_destages().
   bool has_last_destage_failed_ = false;
   bool is_out_of_space_ = false;
   // A destage is a segment's only repair. So small tails are destaged before client data takes the

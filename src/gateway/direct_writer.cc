@@ -1,10 +1,13 @@
 #include "gateway/direct_writer.h"
 
+#include "base/duration_histogram.h"
 #include "chunk/fragment_verification.h"
 #include "gateway/shard_session.h"
 
 namespace caldera {
 namespace {
+
+const StageHistogram kDirectWriteStage("direct_write");
 
 constexpr size_t kMaxActiveChunksPerQueue = 2;
 constexpr uint32_t kTargetChunkBlockCount = 8 * kMiB / kBlockSize;
@@ -105,6 +108,7 @@ Task<Status> DirectWriter::store_blocks(std::span<const ByteSpan> blocks, WriteG
   group.chunk = std::move(written);
   group.store_time = start_time;
   group.store_duration = get_time() - start_time;
+  kDirectWriteStage.add(group.store_duration);
   co_return Status();
 }
 

@@ -1,6 +1,5 @@
 #include "gateway/gateway.h"
 
-#include "base/counters.h"
 #include "base/log.h"
 #include "chunk/storage_link_monitor.h"
 #include "gateway/group_forwarding.h"
@@ -15,23 +14,8 @@ constexpr size_t kMaxOpenVolumeCount = 65536;
 constexpr Duration kHeartbeatInterval = 1s;
 constexpr Duration kStopTimeout = 1s;
 constexpr Duration kAbandonedOpenPollInterval = 1s;
-// A migration is abandoned if the volume's requests are still unanswered after this time. On an
-// overloaded thread they take longer, and the migration matters most.
-constexpr Duration kQuiescenceTimeout = 100ms;
-constexpr Duration kOverloadedQuiescenceTimeout = 1s;
-constexpr Duration kMigrationRetryDelay = 2s;
 constexpr Duration kIsolationCheckInterval = 1s;
 constexpr Duration kMinStalledRequestAge = 3s;
-
-const Counter kMigrations("volume_migrations");
-
-// Estimates the CPU time of all past requests, in units of the time for one byte.
-uint64_t estimate_total_load(const nbd::DiskState& disk) {
-  constexpr uint64_t kRequestCost = 16 * kKiB;
-  return (disk.reads.get_count() + disk.writes.get_count() + disk.discards.get_count()) *
-             kRequestCost +
-         disk.reads.get_byte_count() + 2 * disk.writes.get_byte_count();
-}
 
 bool has_stalled_request(const nbd::DiskState& disk) {
   return std::max(disk.reads.get_oldest_operation_age(get_time()),
@@ -47,13 +31,15 @@ Gateway::Gateway(Runtime runtime, Network& client_network, GatewayOptions option
       thread_(std::move(thread)),
       cluster_(runtime, {.metadata_addresses = options_.metadata_addresses}),
       io_(cluster_),
+      run_job_(std::bind_front(&BackgroundPool::run_job, &thread_.background_pool, std::ref(io_),
+                               std::cref(thread_.executor))),
       maps_(io_, options_.map_cache_size, options_.read_cache_size),
       sessions_(cluster_, options_),
-      write_path_(maps_, thread_.group.get_usage(),
-                  std::bind_front(&BackgroundPool::run_job, &thread_.group.get_background_pool(),
-                                  std::ref(io_), std::cref(thread_.executor)),
-                  options_) {
-  thread_.group.add_thread(thread_.index, *this, thread_.executor);
+      write_path_(maps_, run_job_, options_) {
+  if (thread_.has_background_threads) {
+    maps_.background_blocks.emplace(maps_.blocks, run_job_);
+  }
+  write_path_.get_journal_writer().get_pacer().set_input_deferral(thread_.defer_client_input);
   if (const TlsStarter start_tls = options_.start_forwarding_tls) {
     options_.start_forwarding_tls = [this, start_tls](std::unique_ptr<Stream> transport,
                                                       const TlsServerRequirements& server) {
@@ -63,15 +49,23 @@ Gateway::Gateway(Runtime runtime, Network& client_network, GatewayOptions option
   }
 }
 
-void Gateway::add_connection(DetachedStream attach_stream, nbd::Handshake handshake,
-                             std::shared_ptr<ThreadGroup::Assignment> assignment) {
-  std::unique_ptr<Stream> stream = attach_stream(client_network_);
+Task<> Gateway::adopt_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake) {
+  auto detached =
+      co_await run_until_deadline(stream->detach(), get_time() + nbd::kDefaultHandshakeTimeout);
+  if (detached && *detached) {
+    thread_.executor(
+        [this, attach_stream = **std::move(detached), handshake = std::move(handshake)] mutable {
+          add_connection(attach_stream(client_network_), std::move(handshake));
+        });
+  }
+}
+
+void Gateway::add_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake) {
   if (connections_.size() >= kMaxConnectionCount) {
     log_warning("NBD connection refused",
                 {{"peer", stream->get_peer_name()}, {"limit", kMaxConnectionCount}});
   } else if (!is_stopped_) {
-    connections_.spawn(
-        serve_connection(std::move(stream), std::move(handshake), std::move(assignment)));
+    connections_.spawn(serve_connection(std::move(stream), std::move(handshake)));
   }
 }
 
@@ -91,14 +85,12 @@ Task<> Gateway::send_heartbeats(Address nbd_address) {
 
 Task<> Gateway::stop() {
   is_stopped_ = true;
-  balancer_task_.cancel_all();
   isolation_monitor_.cancel_all();
   connections_.cancel_all();
   co_await sessions_.shut_down(get_time() + kStopTimeout);
 }
 
-Task<> Gateway::serve_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake,
-                                 std::shared_ptr<ThreadGroup::Assignment> assignment) {
+Task<> Gateway::serve_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake) {
   if (!options_.group.name.empty() &&
       co_await forward_to_holder(client_network_, cluster_, storage_probe_, options_, *stream,
                                  handshake, std::bind_front(&Gateway::open_device, this))) {
@@ -111,40 +103,35 @@ Task<> Gateway::serve_connection(std::unique_ptr<Stream> stream, nbd::Handshake 
               {{"peer", stream->get_peer_name()}, {"error", negotiated.error()}});
     co_return;
   }
-  assignment = nullptr;  // From here on, the connection migrates with its volume.
-  co_await serve_requests(std::move(stream), *std::move(negotiated));
-}
-
-Task<> Gateway::serve_requests(std::unique_ptr<Stream> stream, nbd::NegotiatedExport negotiated) {
-  const auto& device = dynamic_cast<VolumeDevice&>(*negotiated.device);
-  ClientConnection connection(std::move(stream), std::move(negotiated), connection_limits_);
-  if (device.is_migratable()) {
-    device.get_open_volume().connections.push_back(connection);
+  ClientConnection connection(*stream, *negotiated, connection_limits_);
+  dynamic_cast<VolumeDevice&>(*negotiated->device)
+      .get_open_volume()
+      .connections.push_back(connection);
+  if (const Status status = co_await connection.transmission.serve_requests(); !status) {
+    log_debug("NBD connection ended",
+              {{"peer", stream->get_peer_name()}, {"error", status.error()}});
   }
-  co_await connection.serve_requests();
 }
 
 Task<Result<std::unique_ptr<nbd::BlockDevice>>> Gateway::open_device(std::string export_name) {
   CO_ASSIGN_OR_RETURN(ExportName name, parse_export_name(export_name));
-  const auto assignment = thread_.group.get_assignment(export_name, thread_.index);
-  if (assignment->thread_index != thread_.index || assignment->is_in_transit) {
-    co_return make_error(ErrorCode::kUnsupported, "use a new connection for each export");
-  }
+  ExportName volume_name = name;
+  volume_name.client = {};
+  const std::string key = format_export_name(volume_name);
   std::shared_ptr<OpenVolume> open_volume;
-  if (const auto position = volumes_.find(assignment->key); position != volumes_.end()) {
+  if (const auto position = volumes_.find(key); position != volumes_.end()) {
     open_volume = position->second.lock();
   } else if (volumes_.size() < kMaxOpenVolumeCount) {
-    open_volume = std::make_shared<OpenVolume>(name, assignment, cluster_.get_runtime().random,
-                                               !options_.group.name.empty());
+    open_volume = std::make_shared<OpenVolume>(key, name, cluster_.get_runtime().random);
     volume_tasks_.spawn(run_new_volume(open_volume));
   } else {
-    co_return make_error(ErrorCode::kBusy,
-                         "the gateway thread has reached its limit of {} open volumes",
+    co_return make_error(ErrorCode::kBusy, "the gateway has reached its limit of {} open volumes",
                          kMaxOpenVolumeCount);
   }
   CO_ASSIGN_OR_RETURN(const auto description, co_await open_volume->volume.refresh_description());
-  const ClientKey key{description.client_key(), ClientId(description.first_tagged_client())};
-  CO_ASSIGN_OR_RETURN(const ClientId client, key.verify_tag(name.client));
+  const ClientKey client_key{description.client_key(), ClientId(description.first_tagged_client())};
+  CO_ASSIGN_OR_RETURN(const ClientId client, client_key.verify_tag(name.client));
+  CO_RETURN_IF_ERROR(open_volume->volume.check_not_revoked(client));
   co_return std::make_unique<VolumeDevice>(std::move(open_volume), client, description);
 }
 
@@ -157,7 +144,7 @@ Task<> Gateway::run_new_volume(std::shared_ptr<OpenVolume> open_volume) {
   task.spawn(run_volume(std::move(open_volume)));
   while (!task.empty() && new_volume.volume.get_description().epoch() == 0) {
     if (reference.use_count() == 1) {
-      volumes_.erase(new_volume.assignment->key);
+      volumes_.erase(new_volume.key);
       co_return;
     }
     co_await task.wait_for_next(get_time() + kAbandonedOpenPollInterval);
@@ -167,37 +154,29 @@ Task<> Gateway::run_new_volume(std::shared_ptr<OpenVolume> open_volume) {
 
 // Each device and each open_device() in progress holds another reference to `open_volume`.
 Task<> Gateway::run_volume(std::shared_ptr<OpenVolume> open_volume) {
-  const std::string key = open_volume->assignment->key;
+  const std::string key = open_volume->key;
   const bool is_new = volumes_.emplace(key, open_volume).second;
-  CALDERA_ASSERT(is_new && open_volume->assignment->thread_index == thread_.index);
-  if (thread_.group.get_thread_count() > 1 && balancer_task_.empty()) {
-    balancer_task_.spawn(balance_load());
-  }
+  CALDERA_ASSERT(is_new);
   if (!options_.group.name.empty() && isolation_monitor_.empty()) {
     isolation_monitor_.spawn(monitor_storage_isolation());
   }
   const auto is_in_use = [&] {
     return open_volume.use_count() > 1 || !open_volume->writer.is_idle() ||
-           open_volume->arbiter.has_unrecorded_clients();
+           !open_volume->lock.is_idle();
   };
-  while (co_await open_volume->volume.run(volume_context_, is_in_use)) {
-    if (co_await try_migrate_volume(open_volume)) {
-      volumes_.erase(key);
-      co_return;
-    }
-    open_volume->next_migration_time = get_time() + kMigrationRetryDelay;
-  }
+  const auto handle_open = [&] { open_volume->lock.store_upgraded_ownership(); };
+  co_await open_volume->volume.run(volume_context_, is_in_use, handle_open);
   volumes_.erase(key);
-  open_volume->assignment = nullptr;
   open_volume->activity.volume = 0;  // Its remaining connections are fenced.
   // The write path refers to the writes in progress, which now end soon.
   co_await open_volume->writer.wait_until_idle();
+  co_await open_volume->lock.wait_until_idle();
   // An idle relay then reconnects to the new holder, where its guest prevents a detach.
   if (const auto lease = co_await open_volume->volume.wait_for_lease();
       has_error(lease, ErrorCode::kConflict)) {
     co_await yield_to_loop();  // Sends the last replies.
     for (ClientConnection& connection : open_volume->connections) {
-      connection.abort(lease.error());
+      connection.transmission.end_connection(std::unexpected(lease.error()));
     }
   }
 }
@@ -217,96 +196,10 @@ Task<> Gateway::monitor_storage_isolation() {
     for (const auto& [key, reference] : volumes_) {
       OpenVolume& volume = *reference.lock();
       volume.is_storage_isolated = is_isolated && has_stalled_request(*volume.activity.disk);
-      const HolderReport report{
-          .is_storage_isolated = volume.is_storage_isolated,
-          .is_writer_absent = volume.arbiter.has_silent_successor_without_writer()};
-      if (report.is_storage_isolated || report.is_writer_absent) {
-        reports.spawn(send_holder_report(cluster_, options_, key, report));
+      if (volume.is_storage_isolated) {
+        reports.spawn(report_storage_isolation(cluster_, options_, key));
       }
     }
-  }
-}
-
-// Runs while this thread has volumes.
-Task<> Gateway::balance_load() {
-  ThreadBalancer& balancer = thread_.group.get_balancer();
-  while (!volumes_.empty()) {
-    const Instant start_time = get_time();
-    const Duration start_work_time = thread_.get_work_time();
-    resize_caches();
-    co_await sleep_for(ThreadBalancer::kSampleInterval);
-    const Instant now = get_time();
-    const double utilization =
-        std::max(1.0 * (thread_.get_work_time() - start_work_time) / (now - start_time), 0.0);
-    const Duration timeout = utilization > ThreadBalancer::kMaxUtilization
-                                 ? kOverloadedQuiescenceTimeout
-                                 : kQuiescenceTimeout;
-    std::vector<OpenVolume*> volumes;
-    std::vector<double> loads;
-    for (const auto& [key, reference] : volumes_) {
-      OpenVolume& volume = *volumes.emplace_back(reference.lock().get());
-      const uint64_t total_load = estimate_total_load(*volume.activity.disk);
-      loads.push_back(
-          static_cast<double>(total_load - std::exchange(volume.sampled_load, total_load)));
-    }
-    for (const auto [index, target] : balancer.plan_migrations(thread_.index, utilization, loads)) {
-      OpenVolume& volume = *volumes[index];
-      if (now >= volume.next_migration_time &&
-          volume.activity.disk->writes.get_stall_duration(now) < timeout) {
-        volume.target_thread = target;
-        volume.migration_deadline = now + timeout;
-        volume.volume.interrupt_run();
-      }
-    }
-    if (volumes_.empty()) {
-      balancer.deactivate_thread(thread_.index);
-      resize_caches();
-      co_await sessions_.close_sessions(get_time() + kStopTimeout);
-    }
-  }
-}
-
-void Gateway::resize_caches() {
-  const size_t thread_count =
-      std::max<size_t>(thread_.group.get_balancer().count_active_threads(), 1);
-  const double share = volumes_.empty() ? 0 : 1 / static_cast<double>(thread_count);
-  maps_.set_map_cache_size(
-      static_cast<size_t>(share * static_cast<double>(options_.map_cache_size)));
-  write_path_.get_destager().set_cache_share(share);
-  write_path_.get_journal_writer().set_active_thread_count(thread_count);
-}
-
-// The target thread resumes the attachment under its own session, as after the loss of a session,
-// so fencing depends on nothing in this function. On success, `open_volume` becomes null.
-Task<bool> Gateway::try_migrate_volume(std::shared_ptr<OpenVolume>& open_volume) {
-  std::vector<DetachedConnection> connections = co_await ClientConnection::try_detach_all(
-      open_volume->connections, open_volume->migration_deadline);
-  const auto make_message = [&]() -> ThreadGroup::Message {
-    kMigrations.add();
-    open_volume->volume.leave_thread();
-    return [volume = std::move(open_volume),
-            connections = std::move(connections)](Gateway& target) mutable {
-      volume->assignment->is_in_transit = false;
-      if (!target.is_stopped_) {
-        target.volume_tasks_.spawn(target.run_volume(std::move(volume)));
-        target.resume_connections(std::move(connections));
-      }
-    };
-  };
-  if (open_volume.use_count() == 1 + std::ssize(connections) && open_volume->writer.is_idle() &&
-      open_volume->arbiter.is_idle() &&
-      thread_.group.try_reassign(open_volume->assignment, open_volume->target_thread,
-                                 make_message)) {
-    co_return true;
-  }
-  resume_connections(std::move(connections));
-  co_return false;
-}
-
-void Gateway::resume_connections(std::vector<DetachedConnection> connections) {
-  for (DetachedConnection& connection : connections) {
-    connections_.spawn(serve_requests(connection.attach_stream(client_network_),
-                                      std::move(connection.negotiated)));
   }
 }
 

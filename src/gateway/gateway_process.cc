@@ -1,7 +1,5 @@
 #include "gateway/gateway_process.h"
 
-#include <sys/resource.h>
-
 #include <algorithm>
 #include <thread>
 
@@ -15,23 +13,13 @@
 #include "rpc/server.h"
 #include "rpc/service_thread.h"
 #include "runtime/disk_buffer_pool.h"
+#include "runtime/uring/socket_network.h"
 
 namespace caldera {
 namespace {
 
-// A thread without volumes costs only its memory and its polls of the cluster view.
+// An idle background thread costs only its memory and its polls of the cluster view.
 constexpr size_t kMaxDefaultThreadCount = 6;
-
-// A thread that still sleeps can take more load than its CPU time suggests: each wakeup has a fixed
-// cost in cache misses and small messages, which more requests would share.
-Duration get_thread_work_time() {
-  constexpr Duration kWakeupCost = 100us;
-  timespec time{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  rusage usage{};
-  ::getrusage(RUSAGE_THREAD, &usage);
-  return time.tv_sec * 1s + time.tv_nsec * 1ns - usage.ru_nvcsw * kWakeupCost;
-}
 
 // The main thread serves RPC, and has no view of its own.
 Task<> forward_revocations(ClusterClient& cluster, const rpc::TlsLoop& main_node) {
@@ -45,16 +33,24 @@ Task<> forward_revocations(ClusterClient& cluster, const rpc::TlsLoop& main_node
   }
 }
 
-// The volumes of one thread.
+// Lets other threads send for the thread of `node`, and returns the deferral of its client input.
+InputDeferral configure_sockets(const rpc::TlsLoop& node, size_t thread_count) {
+  auto& network = dynamic_cast<uring::SocketNetwork&>(node.loop->get_network());
+  if (thread_count > 1) {
+    network.create_worker_pool(thread_count / 2);
+  }
+  return std::bind_front(&uring::InputPoller::defer_input, &network.create_input_poller());
+}
+
 struct VolumeService {
-  VolumeService(const rpc::TlsLoop& node, const GatewayProcessOptions& options, size_t index,
-                ThreadGroup* group, const rpc::TlsLoop* main_node)
+  VolumeService(const rpc::TlsLoop& node, const GatewayProcessOptions& options,
+                BackgroundPool* background_pool, const rpc::TlsLoop* main_node)
       : gateway(node.get_runtime(), node.loop->get_network(), options.gateway,
-                {*group, index, node.get_executor(), get_thread_work_time}) {
-    if (index == 0) {
-      tasks.spawn(gateway.send_heartbeats(options.advertised_nbd_address));
-      tasks.spawn(forward_revocations(gateway.get_cluster(), *main_node));
-    }
+                {*background_pool, options.thread_count > 1, node.get_executor(),
+                 configure_sockets(node, options.thread_count)}) {
+    ::pthread_setname_np(::pthread_self(), "volumes");
+    tasks.spawn(gateway.send_heartbeats(options.advertised_nbd_address));
+    tasks.spawn(forward_revocations(gateway.get_cluster(), *main_node));
   }
 
   Task<> stop() { return gateway.stop(); }
@@ -63,8 +59,6 @@ struct VolumeService {
   Gateway gateway;
   TaskScope tasks;
 };
-
-using VolumeThread = rpc::ServiceThread<VolumeService>;
 
 struct BackgroundService {
   BackgroundService(const rpc::TlsLoop& node, const std::vector<Address>& metadata_addresses,
@@ -117,7 +111,7 @@ Status run_gateway_process(GatewayProcessOptions options) {
                         std::bind_front(get_volume_activity, node.loop->get_clock().get_time()));
   RETURN_IF_ERROR(counter_server.listen(options.rpc_address));
 
-  // The lock must outlive every thread that serves a volume.
+  // The lock must outlive the volume thread.
   const Result<ProcessLock> lock =
       ProcessLock::acquire(fmt::format("{}/{}", options.gateway.name, options.gateway.rpc_address));
   if (lock) {
@@ -131,39 +125,34 @@ Status run_gateway_process(GatewayProcessOptions options) {
     options.thread_count =
         std::clamp<size_t>(std::thread::hardware_concurrency() / 2, 1, kMaxDefaultThreadCount);
   }
-  ThreadGroup group(options.thread_count);
-  std::vector<VolumeThread> threads(options.thread_count);
+  BackgroundPool background_pool;
+  rpc::ServiceThread<VolumeService> volume_thread;
   std::vector<rpc::ServiceThread<BackgroundService>> background_threads(
-      group.get_background_thread_count());
-  // The threads release their volumes concurrently, and none is destroyed while another may post.
+      options.thread_count > 1 ? options.thread_count : 0);
+  // No thread is destroyed while another may post to it.
   const ScopeExit stop_threads([&] {
-    std::vector<std::jthread> stops;
-    stops.reserve(threads.size());
-    for (VolumeThread& thread : threads) {
-      stops.emplace_back(&VolumeThread::stop_loop, &thread);
-    }
+    volume_thread.stop_loop();
     for (auto& thread : background_threads) {
       thread.stop_loop();
     }
   });
-  for (size_t index = 0; index < threads.size(); ++index) {
-    RETURN_IF_ERROR(threads[index].start(options.credentials, options.source_host, options, index,
-                                         &group, &node));
-  }
+  RETURN_IF_ERROR(volume_thread.start(options.credentials, options.source_host, options,
+                                      &background_pool, &node));
   for (auto& thread : background_threads) {
     RETURN_IF_ERROR(thread.start(options.credentials, options.source_host,
-                                 options.gateway.metadata_addresses, &group.get_background_pool()));
+                                 options.gateway.metadata_addresses, &background_pool));
   }
+  const ConnectionHandler adopt_connection =
+      std::bind_front(&Gateway::adopt_connection, &volume_thread.get_service().gateway);
   TaskScope acceptors;
   for (std::unique_ptr<Listener>& listener : listeners) {
     const bool is_local = listener->get_address().is_unix_socket();
-    acceptors.spawn(accept_nbd_clients(std::move(listener),
-                                       std::bind_front(&ThreadGroup::route_connection, &group),
-                                       is_local ? nullptr : start_tls));
+    acceptors.spawn(
+        accept_nbd_clients(std::move(listener), adopt_connection, is_local ? nullptr : start_tls));
   }
   log_info("gateway started", {{"name", options.gateway.name, LogField::kQuoted},
                                {"nbd_address", options.advertised_nbd_address},
-                               {"thread_count", threads.size()}});
+                               {"thread_count", options.thread_count}});
   node.loop->run(node.loop->wait_for_termination_signal());
   return {};
 }

@@ -166,11 +166,10 @@ Task<bool> forward_to_holder(Network& network, ClusterClient& cluster, StorageAc
   co_return true;
 }
 
-Task<> send_holder_report(ClusterClient& cluster, const GatewayOptions& options,
-                          std::string export_name, HolderReport report) {
+Task<> report_storage_isolation(ClusterClient& cluster, const GatewayOptions& options,
+                                std::string export_name) {
   proto::HolderRequest request;
-  request.set_reports_storage_isolation(report.is_storage_isolated);
-  request.set_reports_absent_writer(report.is_writer_absent);
+  request.set_reports_storage_isolation(true);
   std::ignore =
       co_await send_holder_request(cluster, options, methods::kCheckHolder, std::move(export_name),
                                    options.group.member_address, std::move(request));

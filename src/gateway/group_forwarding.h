@@ -16,14 +16,8 @@ Task<bool> forward_to_holder(Network& network, ClusterClient& cluster, StorageAc
                              const GatewayOptions& options, Stream& client,
                              const nbd::Handshake& handshake, nbd::DeviceOpener open_device);
 
-// See the `reports_` fields of proto::HolderRequest.
-struct HolderReport {
-  bool is_storage_isolated = false;
-  bool is_writer_absent = false;
-};
-
 // Lets a member that forwards a connection of `export_name` to this one take over.
-Task<> send_holder_report(ClusterClient& cluster, const GatewayOptions& options,
-                          std::string export_name, HolderReport report);
+Task<> report_storage_isolation(ClusterClient& cluster, const GatewayOptions& options,
+                                std::string export_name);
 
 }  // namespace caldera

@@ -14,27 +14,11 @@ const Counter kResentBytes("journal_resent_bytes");
 const StageHistogram kQueueStage("write_queue");
 const StageHistogram kAppendStage("journal_append");
 
-// Batches with many volumes are spaced, because more independent writers then join the next one. A
-// few volumes get an interval below the duration of an append, so they never wait for it.
-struct BatchPacing {
-  Duration interval_per_volume;
-  Duration max_interval;
-};
-constexpr BatchPacing kSingleThreadPacing{150us, 2500us};
-// Each thread sends its own batches. With this pacing, two send about as many as one does alone.
-constexpr BatchPacing kMultipleThreadPacing{600us, 4500us};
-
 // A smaller batch waits for the one in flight, because its fixed cost would dominate.
 constexpr uint64_t kMinOverlapBlockCount = 32;
 // An idle journal waits this long for as many blocks as its last batch had, so that the first
 // writes of a burst do not start a batch of their own.
 constexpr Duration kMaxGatherDelay = 200us;
-
-// After a batch of this many volumes and blocks, requests arrive so often that a wakeup for each
-// would cost more than serving it. Until the next batch, the thread wakes for many at once.
-constexpr size_t kMinCoalescingVolumeCount = 16;
-constexpr uint32_t kMinCoalescingBlockCount = 48;
-constexpr WakeupCoalescing kRequestCoalescing{.event_count = 100, .max_delay = 200us};
 
 constexpr size_t kMaxAttemptCount = 4;  // That one batch has in flight.
 constexpr Backoff kRetryBackoff{60ms, 250ms};
@@ -43,7 +27,7 @@ constexpr Duration kSlowAppendTimeout = 30s;  // After an attempt of the batch h
 // Reads wait for an append only among many independent writers. The clients of a few volumes would
 // lose more throughput than the thread saves.
 constexpr size_t kMinCarryingVolumeCount = 10;
-constexpr Duration kMaxCarriedReadDelay = kMultipleThreadPacing.max_interval + 1ms;
+constexpr Duration kMaxCarriedReadDelay = BatchPacer::kMaxInterval + 1ms;
 
 // Hedges are limited to a share of the batches, so that overload does not amplify itself.
 constexpr double kHedgesPerBatch = 0.02;
@@ -106,7 +90,7 @@ uint64_t JournalWriter::get_min_batch_size(Instant now) const {
   if (batch_count_ >= options_.max_batches_in_flight) {
     return UINT64_MAX;
   }
-  if (now < next_batch_time_ || batch_count_ > 1) {
+  if (now < pacer_.get_next_batch_time() || batch_count_ > 1) {
     return options_.max_batch_block_count;
   }
   if (batch_count_ == 0) {
@@ -126,28 +110,22 @@ void JournalWriter::start_batch() {
   min_batch_size_ = get_min_batch_size(now);
   if (queue_.get_block_count() >= min_batch_size_) {
     Scheduler::get_current().schedule_after_poll(start_callback_);
-  } else if (now < next_batch_time_) {
-    start_callback_.schedule_at(next_batch_time_);
+  } else if (now < pacer_.get_next_batch_time()) {
+    start_timer_.schedule_at(pacer_.get_next_batch_time());
   } else if (batch_count_ == 0 && min_batch_size_ > 1) {
-    start_callback_.schedule_at(queue_.get_start_time() + kMaxGatherDelay);
+    start_timer_.schedule_at(queue_.get_start_time() + kMaxGatherDelay);
   }
 }
 
 Task<> JournalWriter::run_batch(Instant start_time) {
   ++batch_count_;
+  start_timer_.cancel();
   kQueueStage.add(start_time - queue_.get_start_time());
   JournalBatch batch(queue_.take_groups(options_.max_batch_block_count));
   last_batch_size_ = batch.block_count;
-  const BatchPacing& pacing =
-      active_thread_count_ == 1 ? kSingleThreadPacing : kMultipleThreadPacing;
-  next_batch_time_ =
-      start_time + std::min<Duration>(pacing.interval_per_volume * (batch.groups.size() - 1),
-                                      pacing.max_interval);
-  writing_volume_count_ = batch.groups.size() * active_thread_count_;
-  if (writing_volume_count_ >= kMinCoalescingVolumeCount &&
-      batch.block_count >= kMinCoalescingBlockCount) {
-    Scheduler::get_current().coalesce_wakeups_until(next_batch_time_, kRequestCoalescing);
-  }
+  writing_volume_count_ = batch.groups.size();
+  pacer_.record_batch(
+      {start_time, writing_volume_count_, batch.block_count, queue_.get_active_flow_count()});
   const Status status = co_await store_batch(batch);
   for (WriteGroup& group : batch.groups) {
     if (status) {
@@ -160,6 +138,7 @@ Task<> JournalWriter::run_batch(Instant start_time) {
   }
   if (status) {
     kAppendStage.add(get_cached_time() - start_time);
+    pacer_.record_latency(get_cached_time() - start_time + committer_.get_last_latency());
   }
   --batch_count_;
   // The commit is sent before the next batch is coded, so it also reaches a shared disk first.

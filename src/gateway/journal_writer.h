@@ -2,12 +2,13 @@
 
 #include "chunk/hedging.h"
 #include "gateway/append_attempt.h"
+#include "gateway/batch_pacer.h"
 #include "gateway/committer.h"
 #include "gateway/options.h"
 
 namespace caldera {
 
-// Appends the small writes of all volumes of a thread to their segments, with one message for each
+// Appends the small writes of all volumes to their segments, with one message for each
 // node and batch, and passes them to the Committer once 11 of 11 nodes have them.
 //
 // If a node fails or is late, the batch is written again, to fresh segments on other nodes. The
@@ -23,8 +24,7 @@ class JournalWriter {
     }
   }
 
-  // Sets the number of the gateway's threads that have volumes.
-  void set_active_thread_count(size_t thread_count) { active_thread_count_ = thread_count; }
+  BatchPacer& get_pacer() { return pacer_; }
 
   // Returns until when a read of `node` may wait for the next append, or kEndOfIteration.
   Instant get_read_send_deadline(NodeId node) const;
@@ -46,10 +46,9 @@ class JournalWriter {
   WriteQueue queue_;
   uint64_t min_batch_size_ = 1;  // In blocks, as of the last start_batch().
   size_t batch_count_ = 0;       // In flight.
-  Instant next_batch_time_;
+  BatchPacer pacer_;
   uint64_t last_batch_size_ = 1;
-  size_t active_thread_count_ = 1;
-  size_t writing_volume_count_ = 0;  // Of the whole gateway, as estimated from the last batch.
+  size_t writing_volume_count_ = 0;  // In the last batch.
   JournalPlacer placer_;
 
   Duration mean_latency_ = 1ms;           // Until 8 fragments are durable.
@@ -57,6 +56,8 @@ class JournalWriter {
   HedgeBudget hedge_budget_;
 
   Callback start_callback_{[this] { start_batch(); }};
+  // The clients that are read at the same time then join the batch.
+  Callback start_timer_{[this] { start_callback_.schedule_last(); }};
   TaskScope batches_;
 };
 

@@ -11,7 +11,7 @@
 namespace caldera {
 
 struct JournalOptions {
-  uint32_t max_batch_block_count = 256;
+  uint32_t max_batch_block_count = 512;
   uint32_t max_segment_block_count = 1024;
   size_t max_batches_in_flight = 4;
   // A batch is never hedged earlier than this.

@@ -16,6 +16,8 @@ struct OpenSegment : ListHook, std::enable_shared_from_this<OpenSegment> {
   std::shared_ptr<const Placement> placement;
   uint32_t block_count = 0;                      // Appended, whether or not committed.
   std::optional<ObjectReservation> reservation;  // Until a commit references the segment.
+  // Of the last complete append. A node accepts one only if it has all earlier ones.
+  FragmentIncarnations incarnations{};
   std::shared_ptr<WaitQueue> closed;
 };
 

@@ -2,6 +2,8 @@
 
 #include <charconv>
 
+#include "base/counters.h"
+#include "base/duration_histogram.h"
 #include "base/log.h"
 #include "base/scope_exit.h"
 #include "protocol/shard_methods.h"
@@ -12,6 +14,9 @@ namespace {
 constexpr Duration kReleaseRetryInterval = 100ms;
 constexpr Duration kConfirmationRetryInterval = 20ms;
 
+const StageHistogram kConfirmationStage("read_confirmation");
+const Counter kBarrierConfirmations("read_confirmations_by_barrier");
+
 }  // namespace
 
 Task<Result<std::shared_ptr<ShardSession>>> ShardSession::open(ClusterClient& cluster,
@@ -20,7 +25,7 @@ Task<Result<std::shared_ptr<ShardSession>>> ShardSession::open(ClusterClient& cl
   proto::ProcessIdentity process;
   process.set_lock_id(options.process_lock_id);
   process.set_nonce(options.process_nonce);
-  auto result = std::make_shared<ShardSession>();
+  auto result = std::make_shared<ShardSession>(cluster, shard);
   CO_ASSIGN_OR_RETURN(
       result->session_,
       co_await Session::open(cluster, shard, options.name,
@@ -31,8 +36,7 @@ Task<Result<std::shared_ptr<ShardSession>>> ShardSession::open(ClusterClient& cl
 }
 
 Task<Result<ShardSession::OpenedAttachment>> ShardSession::open_attachment(
-    proto::OpenAttachmentRequest request, std::shared_ptr<WaitQueue> state_changed,
-    RetryOptions options) {
+    proto::OpenAttachmentRequest request, std::shared_ptr<WaitQueue> state_changed) {
   const AttachmentId attachment(request.attachment());
   const auto opening = opening_attachments_.insert(attachment);
   const ScopeExit end_opening([&] { opening_attachments_.erase(opening); });
@@ -40,13 +44,13 @@ Task<Result<ShardSession::OpenedAttachment>> ShardSession::open_attachment(
   while (is_releasing(attachment)) {
     co_await lease_released_.wait();
   }
-  auto response = co_await session_->call(methods::kOpenAttachment, request, options);
+  auto response = co_await session_->call(methods::kOpenAttachment, request);
   if (has_error(response, ErrorCode::kBusy) && !response.error().detail.empty()) {
     const std::string_view detail = response.error().detail;
     uint64_t last_epoch = 0;
     std::from_chars(detail.begin(), detail.end(), last_epoch);
     request.set_last_epoch(last_epoch);
-    response = co_await session_->call(methods::kOpenAttachment, request, options);
+    response = co_await session_->call(methods::kOpenAttachment, request);
   }
   CO_ASSIGN_OR_RETURN(auto description, std::move(response));
   auto lease = std::make_shared<AttachmentLease>();
@@ -160,14 +164,26 @@ Task<> ShardSession::send_confirmations() {
   while (finished_confirmation_count_ < requested_confirmation_count_) {
     co_await yield_to_ready_tasks();  // Requests that arrive together share a confirmation.
     const uint64_t number = ++started_confirmation_count_;
-    if (const auto response = co_await session_->load_revocations()) {
-      end_revoked_leases(parse_leases(response->revoked_leases()));
+    const Instant start_time = get_cached_time();
+    bool is_confirmed = co_await quorum_.confirm_session(session_->get_id());
+    if (!is_confirmed) {
+      is_confirmed = (co_await load_revocations()).has_value();
+    }
+    if (is_confirmed) {
+      kConfirmationStage.add(get_cached_time() - start_time);
       finished_confirmation_count_ = number;
       confirmation_finished_.notify_all();
     } else {
       co_await sleep_for(kConfirmationRetryInterval);
     }
   }
+}
+
+Task<Status> ShardSession::load_revocations() {
+  kBarrierConfirmations.add();
+  CO_ASSIGN_OR_RETURN(const auto response, co_await session_->load_revocations());
+  end_revoked_leases(parse_leases(response.revoked_leases()));
+  co_return Status();
 }
 
 Task<Result<std::shared_ptr<ShardSession>>> SessionTable::get_session(ShardId shard) {

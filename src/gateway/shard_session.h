@@ -5,6 +5,7 @@
 #include <set>
 
 #include "gateway/attachment_lease.h"
+#include "gateway/confirmation_quorum.h"
 #include "gateway/options.h"
 
 namespace caldera {
@@ -17,6 +18,8 @@ class ShardSession : public std::enable_shared_from_this<ShardSession> {
     std::shared_ptr<AttachmentLease> lease;  // Has no view yet, and may already have ended.
   };
 
+  ShardSession(ClusterClient& cluster, ShardId shard) : quorum_(cluster, shard) {}
+
   // Returns after the first renewal, so no earlier process of this gateway holds an attachment.
   static Task<Result<std::shared_ptr<ShardSession>>> open(ClusterClient& cluster, ShardId shard,
                                                           const GatewayOptions& options);
@@ -25,8 +28,7 @@ class ShardSession : public std::enable_shared_from_this<ShardSession> {
 
   // `state_changed` is notified when the lease ends. `request.last_epoch` may be outdated.
   Task<Result<OpenedAttachment>> open_attachment(proto::OpenAttachmentRequest request,
-                                                 std::shared_ptr<WaitQueue> state_changed,
-                                                 RetryOptions options);
+                                                 std::shared_ptr<WaitQueue> state_changed);
 
   // Tells the shard that nothing is served under the lease any more.
   Task<> release_lease(AttachmentId attachment, Epoch epoch);
@@ -58,6 +60,7 @@ class ShardSession : public std::enable_shared_from_this<ShardSession> {
   void handle_renewal(const Result<proto::RenewSessionResponse>& renewal);
   void end_revoked_leases(const std::set<LeaseId>& revoked_leases);
   Task<> send_confirmations();
+  Task<Status> load_revocations();
 
   IntrusiveList<AttachmentLease> leases_;
   std::set<LeaseId> revoked_leases_;  // As of the last renewal.
@@ -69,6 +72,7 @@ class ShardSession : public std::enable_shared_from_this<ShardSession> {
   uint64_t started_confirmation_count_ = 0;
   uint64_t finished_confirmation_count_ = 0;  // The maximum once the session has closed.
   WaitQueue confirmation_finished_;
+  ConfirmationQuorum quorum_;
   std::unique_ptr<Session> session_;
   TaskScope releases_;
   TaskScope confirmations_;
@@ -79,8 +83,6 @@ class SessionTable {
  public:
   SessionTable(ClusterClient& cluster, const GatewayOptions& options)
       : cluster_(cluster), options_(options) {}
-
-  FormatVersion get_format_version() const { return cluster_.get_format_version(); }
 
   // Fails with kUnavailable after shut_down().
   Task<Result<std::shared_ptr<ShardSession>>> get_session(ShardId shard);

@@ -3,18 +3,14 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "protocol/shard_methods.h"
 #include "runtime/backoff.h"
 
 namespace caldera {
 namespace {
 
 constexpr Backoff kOpenBackoff{2ms, 100ms};
-constexpr Duration kRollbackRetryInterval = 1s;
 constexpr size_t kHolderTokenSize = 16;
 constexpr uint64_t kMaxZeroCheckBlockCount = 8192;
-// The end of a volume's lease and the start of the next one each increment the epoch.
-constexpr uint64_t kEpochsPerLease = 2;
 
 bool is_transient(const Error& error) {
   return error.code == ErrorCode::kBusy || error.code == ErrorCode::kSessionClosed;
@@ -27,7 +23,8 @@ Volume::Volume(ExportName export_name, Random& random)
   random.generate_secret(std::as_writable_bytes(std::span(holder_token_)));
 }
 
-Task<bool> Volume::run(const VolumeContext& context, std::function<bool()> is_in_use) {
+Task<> Volume::run(const VolumeContext& context, std::function<bool()> is_in_use,
+                   std::function<void()> handle_open) {
   context_ = &context;
   co_await yield_to_ready_tasks();  // The first open then also serves refresh_description().
   Instant last_use_time = get_time();
@@ -36,6 +33,7 @@ Task<bool> Volume::run(const VolumeContext& context, std::function<bool()> is_in
       const uint64_t open_count = ++started_open_count_;
       if (Status status = co_await open_lease()) {
         finished_open_count_ = open_count;
+        handle_open();
       } else if (is_transient(status.error())) {
         co_await sleep_for(kOpenBackoff.get_delay(open_count - finished_open_count_));
       } else {
@@ -44,10 +42,10 @@ Task<bool> Volume::run(const VolumeContext& context, std::function<bool()> is_in
       state_changed_->notify_all();
       continue;
     }
-    if (std::exchange(is_interrupted_, false)) {
-      co_return true;
-    }
     co_await state_changed_->wait_for(context_->options.idle_volume_timeout / 2);
+    if (!has_client_list() && context_->maps.io.cluster.get_format_version() >= kFormatVersion4) {
+      required_open_count_ = started_open_count_ + 1;
+    }
     if (is_in_use()) {
       last_use_time = get_time();
     } else if (get_time() - last_use_time >= context_->options.idle_volume_timeout) {
@@ -60,19 +58,7 @@ Task<bool> Volume::run(const VolumeContext& context, std::function<bool()> is_in
     release_lease();
   }
   state_changed_->notify_all();
-  co_return false;
-}
-
-void Volume::interrupt_run() {
-  is_interrupted_ = true;
-  state_changed_->notify_all();
-}
-
-void Volume::leave_thread() {
-  migrated_items_ = lease_->view->get_tail().take_buffered_items();
-  release_lease();
-  is_interrupted_ = false;
-  context_ = nullptr;
+  notify_ownership_waiters();
 }
 
 void Volume::release_lease() {
@@ -94,40 +80,8 @@ Task<Result<proto::OpenAttachmentResponse>> Volume::refresh_description() {
   co_return description_;
 }
 
-Task<Status> Volume::claim_attachment(ClientId client, std::set<ClientId> displaced_clients) {
-  proto::ClaimAttachmentRequest request;
-  request.set_client(client.value);
-  for (const ClientId displaced_client : displaced_clients) {
-    request.add_displaced_clients(displaced_client.value);
-  }
-  while (true) {
-    CO_ASSIGN_OR_RETURN(const std::shared_ptr<AttachmentLease> lease, co_await wait_for_lease());
-    request.mutable_lease()->set_attachment(lease->attachment.value);
-    request.mutable_lease()->set_epoch(lease->epoch.value);
-    const auto response = co_await lease->session->get_session().call(
-        methods::kClaimAttachment, request, {.hedge_delay = kDataPathHedgeDelay});
-    if (response) {
-      writing_client_ = client;
-      co_return Status();
-    }
-    if (!has_error(response, ErrorCode::kFenced) &&
-        !has_error(response, ErrorCode::kSessionClosed)) {
-      co_return make_error(ErrorCode::kPermissionDenied, "{}", response.error().message);
-    }
-    lease->end();
-  }
-}
-
 bool Volume::is_readable() const {
   return !failure_ && lease_ && !lease_->is_ended && lease_->session->get_session().has_lease();
-}
-
-Result<Version> Volume::get_current_version() const {
-  if (!is_readable()) {
-    return std::unexpected(
-        failure_.value_or(Error{ErrorCode::kBusy, "the read lease has expired"}));
-  }
-  return Version(get_known_version().version());
 }
 
 Task<Result<BufferChain>> Volume::read_blocks(uint64_t first_block, uint64_t end_block) {
@@ -153,7 +107,7 @@ Task<Status> Volume::open_lease() {
     co_await lease_->session->release_lease(lease_->attachment, lease_->epoch);
     if (lease_->handover.is_started) {
       const std::shared_ptr<MapView> view = co_await wait_for_handover(*lease_, *state_changed_);
-      migrated_items_ = view->get_tail().take_buffered_items();
+      buffered_items_ = view->get_tail().take_buffered_items();
     }
   }
   CO_ASSIGN_OR_RETURN(const auto session,
@@ -168,25 +122,11 @@ Task<Status> Volume::open_lease() {
   request.set_is_resume(finished_open_count_ > 0);
   request.set_last_epoch(opened_epoch_.value);
   *request.mutable_known_version() = get_known_version();
-  RetryOptions options;
-  if (!request.is_resume() && context_->sessions.get_format_version() < kFormatVersion3) {
-    options.has_unknown_attempt = &may_first_open_repeat_;
-  }
-  CO_ASSIGN_OR_RETURN(auto opened,
-                      co_await session->open_attachment(request, state_changed_, options));
-  if (Status status = record_opened_epoch(opened.description); !status) {
-    session->start_release(opened.lease->attachment, opened.lease->epoch);
-    co_return status;
-  }
-  const Duration commit_age = std::chrono::microseconds(opened.description.last_commit_age_us());
-  if (inherited_write_time_ == Instant::max()) {
-    is_inherited_write_time_unknown_ = commit_age == Duration::zero();
-  }
-  inherited_write_time_ =
-      std::min(inherited_write_time_, get_time() - commit_age + get_max_clock_error(commit_age));
+  CO_ASSIGN_OR_RETURN(auto opened, co_await session->open_attachment(request, state_changed_));
+  opened_epoch_ = Epoch(opened.description.epoch());
   limiter_.set_limits(opened.description.limits());
   if (lease_ && lease_->session == session && lease_->epoch == opened.lease->epoch) {
-    description_ = std::move(opened.description);
+    set_description(std::move(opened.description));
     co_return Status();
   }
   if (lease_) {
@@ -203,33 +143,15 @@ Task<Status> Volume::open_lease() {
     lease_->final_version = opened.lease->sent_version;
     opened.lease->handover.delay = lease_->handover.delay;
   } else if (!request.is_resume()) {
-    // From here on, only this object changes the writing client: a resume fails after another
-    // holder.
     is_first_holder_ = opened.description.is_first_lease();
     write_records_.add_encoded_records(
         std::exchange(*opened.description.mutable_write_records(), {}));
-    if (opened.description.has_writing_client()) {
-      writing_client_ = ClientId(opened.description.writing_client());
-    }
   }
   lease_ = std::move(opened.lease);
-  description_ = std::move(opened.description);
+  set_description(std::move(opened.description));
   log_info("volume opened",
            {{"name", description_.name(), LogField::kQuoted}, {"epoch", lease_->epoch}});
   co_return Status();
-}
-
-// Release 0.2.0 ignores `last_epoch`, so a late first open can restore `holder_token_` after
-// another holder. Only the epochs then show that this object has missed a lease.
-Status Volume::record_opened_epoch(const proto::OpenAttachmentResponse& description) {
-  const Epoch previous_epoch = std::exchange(opened_epoch_, Epoch(description.epoch()));
-  if (may_first_open_repeat_ && finished_open_count_ > 0 && !description.has_snapshot_version() &&
-      opened_epoch_ > previous_epoch + kEpochsPerLease) {
-    return make_error(ErrorCode::kConflict,
-                      "another process may have held attachment {} between epochs {} and {}",
-                      export_name_.attachment, previous_epoch, opened_epoch_);
-  }
-  return {};
 }
 
 Task<Status> Volume::load_view(AttachmentLease& lease,
@@ -248,17 +170,7 @@ Task<Status> Volume::load_view(AttachmentLease& lease,
   }
   lease.known_version.set_map(map.value);
   lease.known_version.set_version(lease.view->get_tail().get_last_version().value);
-  // A leader of release 0.2.0 does not check the version in the request.
-  if (lease.known_version.version() < get_known_version().version()) {
-    log_error("metadata rolled back, volume stalls",
-              {{"name", description.name(), LogField::kQuoted},
-               {"version", lease.known_version.version()},
-               {"committed_version", get_known_version().version()}});
-    lease.end();
-    co_await sleep_for(kRollbackRetryInterval);
-    co_return make_error(ErrorCode::kBusy, "map {} lacks a committed version", map);
-  }
-  lease.view->get_tail().adopt_buffered_items(std::exchange(migrated_items_, {}));
+  lease.view->get_tail().adopt_buffered_items(std::exchange(buffered_items_, {}));
   lease.sent_version = lease.view->get_tail().get_last_version();
   context_->write_path.get_destager().add_lease(lease.shared_from_this());
   co_return Status();

@@ -7,15 +7,11 @@
 #include "gateway/shard_session.h"
 #include "gateway/volume_reader.h"
 #include "gateway/write_path.h"
-#include "protocol/export_name.h"
+#include "protocol/ownership.h"
 
 namespace caldera {
 
-// The largest error of a `duration` that another host has measured. NTP keeps the rate of each
-// clock within 500 ppm.
-constexpr Duration get_max_clock_error(Duration duration) { return duration / 1000; }
-
-// What the volumes of one gateway thread share.
+// What the volumes of a gateway share.
 struct VolumeContext {
   const GatewayOptions& options;
   MapContext& maps;
@@ -30,16 +26,14 @@ struct VolumeContext {
 // kConflict if that process is in the same gateway group, or is only suspected.
 class Volume {
  public:
+  using OwnershipTransition = std::function<void(Ownership&)>;
+
   Volume(ExportName export_name, Random& random);
 
-  // Holds the attachment on the thread of `context`. Returns true after interrupt_run(), and false
-  // once the volume is fenced or `is_in_use` has been false for the idle timeout.
-  Task<bool> run(const VolumeContext& context, std::function<bool()> is_in_use);
-  void interrupt_run();
-
-  // Releases the lease, and keeps its buffered blocks for a run() on another thread. Call it after
-  // run() has returned true, with no request in progress.
-  void leave_thread();
+  // Holds the attachment until the volume is fenced, or `is_in_use` has been false for the idle
+  // timeout. Calls `handle_open` after each new description.
+  Task<> run(const VolumeContext& context, std::function<bool()> is_in_use,
+             std::function<void()> handle_open);
 
   // Returns the attachment's description as of some moment during the call.
   Task<Result<proto::OpenAttachmentResponse>> refresh_description();
@@ -58,27 +52,35 @@ class Volume {
   // Whether no other process has ever served the attachment. It may be false in error.
   bool is_first_holder() const { return is_first_holder_; }
 
-  // An upper bound for the time of the last write before this object's first open.
-  Instant get_inherited_write_time() const { return inherited_write_time_; }
+  Status check_not_failed() const { return failure_ ? std::unexpected(*failure_) : Status(); }
 
-  // Whether that bound is only the time of the open, because the shard's leader was release 0.2.0.
-  bool is_inherited_write_time_unknown() const { return is_inherited_write_time_unknown_; }
+  // A handover or a revocation ends the lease, so these are current while get_lease() is. The
+  // checks fail with kFenced, and a revoked client also counts as fenced.
+  const Ownership& get_ownership() const { return ownership_; }
+  bool is_read_only(ClientId client) const;
+  Status check_not_revoked(ClientId client) const;
+  Status check_not_fenced(ClientInstance instance) const;
 
-  // Lags behind the shard only while claim_attachment() runs.
-  std::optional<ClientId> get_writing_client() const { return writing_client_; }
+  // Applies `transition` durably to the shard's current state, so it runs again if the lease ends
+  // first. Calls must not overlap.
+  Task<Status> update_ownership(OwnershipTransition transition);
 
-  // See proto::ClaimAttachmentRequest. Calls must not overlap.
-  Task<Status> claim_attachment(ClientId client, std::set<ClientId> displaced_clients);
+  // Whether get_ownership() has changes from before format version 4 that the shard can now store.
+  bool must_store_ownership() const { return !is_ownership_stored_ && has_client_list(); }
+
+  // Each change of get_ownership() is a notification, and so is the failure of the volume.
+  void notify_ownership_waiters();
+  uint64_t get_ownership_notification_count() const { return ownership_notification_count_; }
+  Task<> wait_for_ownership_notification(uint64_t known_count);
 
   // Whether a request that has arrived may read the view of get_lease(). A read lease that is still
   // valid shows that no other gateway has written yet.
   bool is_readable() const;
 
-  // Whether this gateway cannot read, and another member of its group may take over.
-  bool is_isolated() const { return !is_readable() && !context_->options.group.name.empty(); }
+  bool is_group_member() const { return !context_->options.group.name.empty(); }
 
-  // Returns the version of the last acknowledged write. Fails with kBusy without a read lease.
-  Result<Version> get_current_version() const;
+  // Whether this gateway cannot read, and another member of its group may take over.
+  bool is_isolated() const { return !is_readable() && is_group_member(); }
 
   Task<Result<BufferChain>> read_blocks(uint64_t first_block, uint64_t end_block);
   Task<Result<LocationList>> find_locations(uint64_t first_block, uint64_t end_block);
@@ -97,7 +99,11 @@ class Volume {
 
  private:
   Task<Status> open_lease();
-  Status record_opened_epoch(const proto::OpenAttachmentResponse& description);
+  void set_description(proto::OpenAttachmentResponse description);
+  // True from format version 4.
+  bool has_client_list() const { return !description_.clients().empty(); }
+  std::optional<ClientId> get_legacy_writer() const;
+  Task<Status> store_ownership(AttachmentLease& lease, const Ownership& ownership);
   void release_lease();
   const proto::KnownVersion& get_known_version() const {
     return lease_ ? lease_->known_version : known_version_;
@@ -111,21 +117,19 @@ class Volume {
   ExportName export_name_;
   std::string holder_token_;  // Lets the shard tell whether another holder came in between.
   Epoch opened_epoch_;        // Of the last response to an open.
-  // Whether a leader of release 0.2.0 may receive a late copy of an open that is not a resume.
-  bool may_first_open_repeat_ = false;
   std::shared_ptr<AttachmentLease> lease_;
   proto::KnownVersion known_version_;  // Of the last lease, while `lease_` is null.
   std::optional<Error> failure_;
-  bool is_interrupted_ = false;
-  std::vector<Tail::Item> migrated_items_;
+  std::vector<Tail::Item> buffered_items_;  // From a TailHandover, for the next lease.
 
   proto::OpenAttachmentResponse description_;
   RateLimiter limiter_;
   WriteRecordTable write_records_;
   bool is_first_holder_ = false;
-  Instant inherited_write_time_ = Instant::max();
-  bool is_inherited_write_time_unknown_ = false;
-  std::optional<ClientId> writing_client_;
+  Ownership ownership_;
+  bool is_ownership_stored_ = true;
+  uint64_t ownership_notification_count_ = 0;
+  WaitQueue ownership_waiters_;
   uint64_t started_open_count_ = 0;
   uint64_t finished_open_count_ = 0;
   uint64_t required_open_count_ = 0;

@@ -14,83 +14,96 @@ namespace {
 // many map entries.
 constexpr uint64_t kAllocationStepBlockCount = 8192;
 
+// A client that is alive resends its write on a new connection.
+Task<Status> require_reconnection() {
+  co_return make_error(ErrorCode::kUnavailable, "the write may have been delayed");
+}
+
 }  // namespace
 
 VolumeDevice::VolumeDevice(std::shared_ptr<OpenVolume> open_volume, ClientId client,
                            const proto::OpenAttachmentResponse& description)
     : open_volume_(std::move(open_volume)),
-      info_{.description =
-                description.name() + (is_client_displaced(description.displaced_clients(), client)
-                                          ? nbd::kDisplacedSuffix
-                                          : ""),
+      info_{.description = description.name(),
             .size_bytes = description.size_bytes(),
-            .is_read_only = description.has_snapshot_version(),
+            .is_read_only = open_volume_->volume.is_read_only(client),
             .allows_multiple_connections =
-                description.is_shared() || description.has_snapshot_version(),
+                description.is_shared() || open_volume_->volume.is_read_only(client),
+            .has_durable_fences = !description.clients().empty(),
             .disk = open_volume_->activity.disk},
-      connection_{.client = client,
-                  .is_displaced = is_client_displaced(description.displaced_clients(), client)} {
-  if (!connection_.is_displaced && open_volume_->arbiter.has_successor(client)) {
-    info_.description += open_volume_->volume.get_writing_client() == client
-                             ? nbd::kWriterSuccessorSuffix
-                             : nbd::kSuccessorSuffix;
+      reader_(open_volume_->volume, client, info_.size_bytes / kBlockSize) {
+  connection_->instance.client = client;
+  if (open_volume_->lock.has_multiple_guests()) {
+    info_.description += nbd::kMultipleGuestsSuffix;
+  } else if (!open_volume_->volume.check_not_fenced({client})) {
+    info_.description += nbd::kDisplacedSuffix;
   }
   open_volume_->activity.set_name(description.name());
   open_volume_->activity.volume = description.volume();
 }
 
 VolumeDevice::~VolumeDevice() {
-  if (std::exchange(connection_.has_written, false)) {
-    open_volume_->arbiter.record_close(connection_);
-  }
-  if (connection_.is_linked()) {
-    connection_.unlink();
+  if (connection_->is_linked()) {
+    open_volume_->lock.remove_connection(*connection_);
     publish_writer_presence();
   }
 }
 
-Task<Status> VolumeDevice::begin_transmission() {
-  CO_RETURN_IF_ERROR(co_await open_volume_->arbiter.add_connection(connection_));
+Task<Status> VolumeDevice::begin_transmission(bool is_relay) {
+  connection_->peer =
+      is_relay ? OwnershipLock::Peer::kUnidentifiedRelay : OwnershipLock::Peer::kDirect;
+  CO_RETURN_IF_ERROR(co_await open_volume_->lock.add_connection(*connection_));
   publish_writer_presence();
   co_return Status();
 }
 
-void VolumeDevice::publish_writer_presence() {
-  open_volume_->activity.has_writer = open_volume_->arbiter.has_connected_writer();
+void VolumeDevice::record_disconnect() {
+  open_volume_->lock.record_disconnect(*connection_);
+  publish_writer_presence();
 }
 
-Result<nbd::VersionReply> VolumeDevice::query_version() {
-  if (info_.allows_multiple_connections) {
-    return BlockDevice::query_version();
-  }
-  connection_.query_time = get_time();
-  if (!std::exchange(connection_.is_relayed_guest, true)) {
-    publish_writer_presence();
-  }
-  ASSIGN_OR_RETURN(const Version version, open_volume_->volume.get_current_version());
-  return nbd::VersionReply{
-      .version = open_volume_->writer.is_idle() ? version.value : nbd::kUnstableVersion,
-      .write_age_us = open_volume_->arbiter.get_last_write_age() / 1us,
-      .is_write_age_unknown = open_volume_->arbiter.is_last_write_age_unknown() ? 1U : 0U};
+void VolumeDevice::record_hangup() {
+  open_volume_->lock.record_hangup(*connection_);
+  publish_writer_presence();
 }
 
-Task<Status> VolumeDevice::claim_disk(Duration request_age) {
-  if (info_.allows_multiple_connections) {
-    co_return co_await BlockDevice::claim_disk(request_age);
-  }
-  const Status status = co_await open_volume_->arbiter.elect_claimant(connection_, request_age);
+Task<Status> VolumeDevice::identify_instance(uint64_t instance_id) {
+  const Status status = co_await open_volume_->lock.identify_connection(*connection_, instance_id);
   publish_writer_presence();
   co_return status;
+}
+
+Task<Status> VolumeDevice::release_ownership(uint64_t instance_id) {
+  if (connection_->peer != OwnershipLock::Peer::kRelay) {
+    std::ignore = co_await identify_instance(instance_id);  // Its close then changes nothing.
+  }
+  co_return co_await open_volume_->lock.release_instance(
+      {connection_->instance.client, instance_id});
+}
+
+Task<Status> VolumeDevice::acquire_ownership(nbd::LivenessCheck check_liveness) {
+  // A load balancer or a forwarding member would pass the check for a dead client.
+  if (open_volume_->volume.is_group_member()) {
+    check_liveness = require_reconnection;
+  }
+  const Status status =
+      co_await open_volume_->lock.acquire_ownership(connection_, std::move(check_liveness));
+  publish_writer_presence();
+  co_return status;
+}
+
+void VolumeDevice::publish_writer_presence() {
+  open_volume_->activity.has_writer = open_volume_->lock.has_connected_writer();
 }
 
 Result<uint64_t> VolumeDevice::fence_predecessor(uint64_t predecessor_id) {
   if (!info_.allows_multiple_connections) {
     return BlockDevice::fence_predecessor(predecessor_id);
   }
-  if (predecessor_id != 0) {
-    open_volume_->arbiter.fence_connection(predecessor_id);
+  if (predecessor_id != 0 && !info_.is_read_only) {
+    open_volume_->lock.replace_connection(predecessor_id);
   }
-  return connection_.id;
+  return connection_->id;
 }
 
 // An identifier is random, because a recovery of the metadata can repeat epochs.
@@ -115,19 +128,12 @@ Result<uint64_t> VolumeDevice::exchange_base_version(uint64_t base_version) {
   return last_version.value;
 }
 
-void VolumeDevice::record_modification_request() {
-  if (!connection_.has_written) {
-    open_volume_->arbiter.record_first_request(connection_.client);
-  }
-}
-
-void VolumeDevice::record_acknowledgement(Instant arrival_time) {
-  open_volume_->arbiter.record_acknowledgement(arrival_time);
-}
-
-nbd::LivenessCheck VolumeDevice::get_liveness_check() const {
-  return info_.allows_multiple_connections ? nbd::LivenessCheck::kNone
-                                           : open_volume_->arbiter.get_liveness_check(connection_);
+// A resize ends the volume's lease, and the next one comes with a new description.
+Result<uint64_t> VolumeDevice::refresh_size() {
+  info_.size_bytes =
+      std::max(info_.size_bytes, open_volume_->volume.get_description().size_bytes());
+  reader_.set_block_count(info_.size_bytes / kBlockSize);
+  return info_.size_bytes;
 }
 
 Duration VolumeDevice::admit_request(uint32_t payload_size) {
@@ -144,37 +150,13 @@ Buffer VolumeDevice::allocate_payload(uint32_t size) {
 }
 
 void VolumeDevice::start_write(nbd::Operation operation, Buffer data) {
-  if (may_write()) {
-    open_volume_->arbiter.record_write();
-    open_volume_->writer.start_write(open_volume_->arbiter.get_term(), sender_,
-                                     std::move(operation), std::move(data));
-  } else {
-    tasks_.spawn(elect_writer_and_write(std::move(operation), std::move(data)));
-  }
-}
-
-bool VolumeDevice::may_write() const {
-  return info_.allows_multiple_connections ? connection_.has_written && !connection_.is_fenced
-                                           : open_volume_->arbiter.is_writer(connection_);
-}
-
-Task<> VolumeDevice::elect_writer_and_write(nbd::Operation operation, Buffer data) {
-  Status status;
-  if (connection_.is_fenced) {
-    status = make_error(ErrorCode::kUnavailable, "the client has replaced connection {}",
-                        connection_.id);
-  } else if (info_.allows_multiple_connections) {
-    connection_.has_written = true;
-  } else {
-    status = co_await open_volume_->arbiter.elect_writer(connection_);
-  }
-  publish_writer_presence();
-  if (status) {
-    CALDERA_ASSERT(may_write());
-    start_write(std::move(operation), std::move(data));
-  } else {
+  if (const Status status = open_volume_->lock.admit_write(*connection_); !status) {
     operation.fail(status.error());
+    return;
   }
+  sender_.instance = connection_->instance;
+  open_volume_->writer.start_write(open_volume_->lock.get_term(), sender_, std::move(operation),
+                                   std::move(data));
 }
 
 Task<Result<std::vector<nbd::AllocationExtent>>> VolumeDevice::get_allocation(uint64_t offset,
@@ -200,6 +182,7 @@ Task<Result<std::vector<nbd::AllocationExtent>>> VolumeDevice::get_allocation(ui
       offset = location_end;
     }
   }
+  CO_RETURN_IF_ERROR(open_volume_->volume.check_not_revoked(connection_->instance.client));
   co_return extents;
 }
 
@@ -213,6 +196,7 @@ Task<Result<std::vector<nbd::DirtyExtent>>> VolumeDevice::get_dirty_extents(uint
   co_await yield_to_foreground();
   // The lookup fails once the attachment is revoked.
   CO_RETURN_IF_ERROR(co_await open_volume_->volume.find_locations(0, 1));
+  CO_RETURN_IF_ERROR(open_volume_->volume.check_not_revoked(connection_->instance.client));
   co_return co_await dirty_bitmap_.get_extents(offset, length);
 }
 

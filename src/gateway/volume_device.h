@@ -2,37 +2,38 @@
 
 #include <memory>
 
-#include "gateway/client_connection.h"
 #include "gateway/dirty_bitmap.h"
-#include "gateway/thread_group.h"
+#include "gateway/ownership_lock.h"
 #include "gateway/volume_activity.h"
 #include "gateway/volume_writer.h"
-#include "gateway/writer_arbiter.h"
-#include "nbd/block_device.h"
+#include "nbd/transmission.h"
 
 namespace caldera {
 
-// The state that all connections to one attachment share. It migrates between threads with them.
-struct OpenVolume {
-  OpenVolume(ExportName export_name, std::shared_ptr<ThreadGroup::Assignment> thread_assignment,
-             Random& random, bool may_be_proxied)
-      : volume(std::move(export_name), random),
-        arbiter(volume, may_be_proxied),
-        writer(volume),
-        assignment(std::move(thread_assignment)) {}
+// An NBD connection in its transmission phase.
+struct ClientConnection : ListHook {
+  ClientConnection(Stream& stream, const nbd::NegotiatedExport& negotiated,
+                   const nbd::ConnectionLimits& limits)
+      : transmission(stream, *negotiated.device, negotiated.extensions, limits) {}
 
+  nbd::Transmission transmission;
+};
+
+// The state that all connections to one attachment share.
+struct OpenVolume {
+  OpenVolume(std::string volume_key, ExportName export_name, Random& random)
+      : key(std::move(volume_key)),
+        volume(std::move(export_name), random),
+        lock(volume),
+        writer(volume) {}
+
+  std::string key;  // The export name of client 0.
   Volume volume;
-  WriterArbiter arbiter;
+  OwnershipLock lock;
   VolumeWriter writer;
   VolumeActivity activity;
   bool is_storage_isolated = false;  // See Gateway::monitor_storage_isolation().
-
-  std::shared_ptr<ThreadGroup::Assignment> assignment;
-  IntrusiveList<ClientConnection> connections;  // Those that can migrate.
-  uint64_t sampled_load = 0;
-  size_t target_thread = 0;  // Of the next migration.
-  Instant migration_deadline;
-  Instant next_migration_time = Instant::min();
+  IntrusiveList<ClientConnection> connections;
 };
 
 // Presents an OpenVolume to one NBD connection.
@@ -43,19 +44,22 @@ class VolumeDevice final : public nbd::BlockDevice {
   ~VolumeDevice() override;
 
   OpenVolume& get_open_volume() const { return *open_volume_; }
-  bool is_migratable() const { return !dirty_bitmap_.is_open(); }
 
   const nbd::DeviceInfo& get_info() const override { return info_; }
-  Task<Status> begin_transmission() override;
-  void record_disconnect() override { open_volume_->arbiter.record_disconnect(); }
-  Result<nbd::VersionReply> query_version() override;
-  Task<Status> claim_disk(Duration request_age) override;
+  Task<Status> begin_transmission(bool is_relay) override;
+  void record_disconnect() override;
+  void record_hangup() override;
+  Task<> wait_for_release() override { return open_volume_->lock.wait_until_idle(); }
+  Task<Status> identify_instance(uint64_t instance_id) override;
+  Task<Status> release_ownership(uint64_t instance_id) override;
+  bool must_acquire_ownership() const override {
+    return !open_volume_->lock.is_uncontended_writer(*connection_);
+  }
+  Task<Status> acquire_ownership(nbd::LivenessCheck check_liveness) override;
   Result<uint64_t> fence_predecessor(uint64_t predecessor_id) override;
   Result<uint64_t> register_sender(uint64_t sender_id) override;
   Result<uint64_t> exchange_base_version(uint64_t base_version) override;
-  void record_modification_request() override;
-  void record_acknowledgement(Instant arrival_time) override;
-  nbd::LivenessCheck get_liveness_check() const override;
+  Result<uint64_t> refresh_size() override;
   bool is_isolated() const override {
     return open_volume_->volume.is_isolated() || open_volume_->is_storage_isolated;
   }
@@ -71,17 +75,14 @@ class VolumeDevice final : public nbd::BlockDevice {
                                                                 uint64_t length) override;
 
  private:
-  bool may_write() const;
   void publish_writer_presence();
-  Task<> elect_writer_and_write(nbd::Operation operation, Buffer data);
 
   std::shared_ptr<OpenVolume> open_volume_;
   nbd::DeviceInfo info_;
-  WriterArbiter::Connection connection_;
+  OwnershipLock::ConnectionPointer connection_ = std::make_shared<OwnershipLock::Connection>();
   VolumeWriter::Sender sender_;
   DirtyBitmap dirty_bitmap_;
-  VolumeReader reader_{open_volume_->volume, info_.size_bytes / kBlockSize};
-  TaskScope tasks_;
+  VolumeReader reader_;
 };
 
 }  // namespace caldera

@@ -17,7 +17,7 @@ void complete_operation(nbd::Operation& operation, BufferChain& blocks) {
 }  // namespace
 
 void VolumeReader::start_read(nbd::Operation operation) {
-  if (!volume_.is_readable()) {
+  if (!volume_.is_readable() || !volume_.check_not_revoked(client_)) {
     tasks_.spawn(read_with_retries(std::move(operation)));
     return;
   }
@@ -113,6 +113,9 @@ Task<> VolumeReader::read_with_retries(nbd::Operation operation) {
   co_await confirm_epoch(volume_);
   const auto [first_block, end_block] = get_block_interval(operation);
   Result<BufferChain> blocks = co_await volume_.read_blocks(first_block, end_block);
+  if (const Status status = volume_.check_not_revoked(client_); !status) {
+    blocks = std::unexpected(status.error());
+  }
   blocks ? complete_operation(operation, *blocks) : operation.fail(blocks.error());
 }
 

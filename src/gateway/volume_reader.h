@@ -8,6 +8,7 @@
 #include "gateway/busy_poller.h"
 #include "gateway/epoch_confirmation.h"
 #include "nbd/operation.h"
+#include "protocol/export_name.h"
 
 namespace caldera {
 
@@ -45,7 +46,10 @@ class VolumeReader {
     uint64_t last_tail_entry_count = 0;
   };
 
-  VolumeReader(Volume& volume, uint64_t block_count) : volume_(volume), block_count_(block_count) {}
+  VolumeReader(Volume& volume, ClientId client, uint64_t block_count)
+      : volume_(volume), client_(client), block_count_(block_count) {}
+
+  void set_block_count(uint64_t block_count) { block_count_ = block_count; }
 
   void start_read(nbd::Operation operation);
 
@@ -63,6 +67,7 @@ class VolumeReader {
   Task<> read_with_retries(nbd::Operation operation);
 
   Volume& volume_;
+  ClientId client_;
   uint64_t block_count_;
   ReadList reads_;
   ScanState scan_;

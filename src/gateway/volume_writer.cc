@@ -37,6 +37,7 @@ bool have_common_block(BlockInterval left, BlockInterval right) {
 }  // namespace
 
 void VolumeWriter::Origin::assign_to_write(BlockWrite& write) const {
+  write.instance = instance;
   if (id.sender != 0) {
     write.ids = {id};
     write.resend_base_version = resend_base_version;
@@ -56,7 +57,8 @@ void VolumeWriter::start_write(uint64_t writer_term, Sender sender, nbd::Operati
   if (std::exchange(writer_term_, writer_term) != writer_term) {
     open_patch_groups_.clear();
   }
-  Origin origin{.id = {sender.id, operation.get_cookie() & ~WriteId::kResendFlag}};
+  Origin origin{.instance = sender.instance,
+                .id = {sender.id, operation.get_cookie() & ~WriteId::kResendFlag}};
   if (sender.id != 0 && (operation.get_cookie() & WriteId::kResendFlag) != 0) {
     origin.resend_base_version = sender.base_version;
   }
@@ -128,7 +130,7 @@ void VolumeWriter::lock_and_submit(BlockWrite& write) {
 void VolumeWriter::submit_write(BlockWrite& write) {
   write.lease = volume_.get_lease();
   if (!write.lease || write.lease->is_ended || (write.lock && !write.lock->is_granted()) ||
-      is_duplicate(write) || may_have_dropped_record(write) ||
+      !check_not_fenced(write) || is_duplicate(write) || may_have_dropped_record(write) ||
       !volume_.get_write_path().try_submit(write)) {
     tasks_.spawn(submit_after_waiting(write, Outcome::kNotApplied));
   }
@@ -178,11 +180,12 @@ Task<std::optional<Status>> VolumeWriter::resolve_or_submit(BlockWrite& write,
   if (write.data.empty() && write_path.is_out_of_space()) {
     co_await confirm_epoch(volume_);
     if (co_await volume_.is_known_zero(write.first_block, write.first_block + write.block_count)) {
-      co_return Status();
+      co_return check_not_fenced(write);
     }
   }
   for (std::optional outcome = previous_outcome; outcome;) {
     CO_ASSIGN_OR_RETURN(write.lease, co_await volume_.wait_for_lease());
+    CO_RETURN_IF_ERROR(check_not_fenced(write));
     outcome = co_await write_path.submit_when_admitted(write, *outcome);
     if (outcome == Outcome::kNoSpace) {
       co_return make_error(ErrorCode::kNoSpace, "the cluster has no space");
@@ -198,6 +201,11 @@ std::vector<MapEntry> VolumeWriter::find_applied_entries(WriteId id, BlockInterv
     return entry.first_block < blocks.first_block || entry.get_end_block() > blocks.end_block;
   });
   return entries;
+}
+
+// A copy changes the content of no block.
+Status VolumeWriter::check_not_fenced(const BlockWrite& write) const {
+  return write.is_copy ? Status() : volume_.check_not_fenced(write.instance);
 }
 
 bool VolumeWriter::is_duplicate(const BlockWrite& write) const {
@@ -383,8 +391,11 @@ Task<> VolumeWriter::write_unaligned(Origin origin, nbd::Operation operation, Bu
 }
 
 Future<Status> VolumeWriter::start_patch(uint64_t block, Patch patch) {
-  // A resent patch can fail alone, so it shares no result.
-  if (patch.origin.resend_base_version) {
+  // A resent patch, or that of another client, can fail alone, so it shares no result.
+  if (const auto open_group = open_patch_groups_.find(block);
+      patch.origin.resend_base_version ||
+      (open_group != open_patch_groups_.end() &&
+       open_group->second->patches.front().origin.instance != patch.origin.instance)) {
     const auto group = std::make_shared<PatchGroup>();
     group->patches.push_back(std::move(patch));
     tasks_.spawn(run_patches(block, group));
@@ -440,6 +451,7 @@ Task<> VolumeWriter::run_patches(uint64_t block, std::shared_ptr<PatchGroup> gro
       std::ranges::all_of(data.get_bytes(), [](std::byte value) { return value == std::byte{0}; });
   BlockWrite& write = create_write(block * kBlockSize, kBlockSize, is_zero ? Buffer() : data);
   write.result = group->result;
+  write.instance = group->patches.front().origin.instance;
   if (std::ranges::any_of(group->patches,
                           [](const Patch& patch) { return patch.origin.id.sender != 0; })) {
     std::ranges::transform(group->patches, std::back_inserter(write.ids),

@@ -16,6 +16,7 @@ class VolumeWriter {
  public:
   // What the client of a connection has declared.
   struct Sender {
+    ClientInstance instance;
     uint64_t id = 0;       // See WriteId.
     Version base_version;  // Precedes the records of every request that it resends.
   };
@@ -23,7 +24,7 @@ class VolumeWriter {
   explicit VolumeWriter(Volume& volume) : volume_(volume) {}
 
   // Writes `data` to the range of `operation`, or zeros if `data` is empty. `writer_term` is the
-  // current WriterArbiter::get_term(). The operation fails with kUnavailable if the volume was
+  // current OwnershipLock::get_term(). The operation fails with kUnavailable if the volume was
   // fenced while the outcome was unknown, or after a part was applied. Unless `sender.id` is 0, it
   // omits the parts that an earlier copy of the request has applied, which must have a lower term.
   // A part whose record may have been dropped is omitted too, and fails with kIo.
@@ -43,6 +44,7 @@ class VolumeWriter {
   struct Origin {
     void assign_to_write(BlockWrite& write) const;
 
+    ClientInstance instance;
     WriteId id;
     std::optional<Version> resend_base_version;
   };
@@ -84,6 +86,7 @@ class VolumeWriter {
   Task<std::optional<Status>> resolve_or_submit(BlockWrite& write,
                                                 BlockWrite::Outcome previous_outcome);
   std::vector<MapEntry> find_applied_entries(WriteId id, BlockInterval blocks) const;
+  Status check_not_fenced(const BlockWrite& write) const;
   bool is_duplicate(const BlockWrite& write) const;
   bool may_have_dropped_record(const BlockWrite& write) const;
   void add_write_records(const BlockWrite& write);

@@ -11,8 +11,7 @@ namespace caldera {
 // straight to the Committer. A write never finishes during its submission.
 class WritePath {
  public:
-  WritePath(MapContext& context, SharedUsage& shared_usage, const IoJobRunner& run_job,
-            const GatewayOptions& options);
+  WritePath(MapContext& context, const IoJobRunner& run_job, const GatewayOptions& options);
 
   Destager& get_destager() { return destager_; }
   JournalWriter& get_journal_writer() { return journal_writer_; }
@@ -36,8 +35,10 @@ class WritePath {
 
  private:
   void submit(BlockWrite& write);
+  Task<bool> has_unmapped_blocks(const BlockWrite& write);
   Task<bool> is_overwrite_in_outage(const BlockWrite& write);
   Task<bool> should_wait_for_space(BlockWrite& write);
+  Task<bool> wait_for_buffer(const BlockWrite& write);
   Task<> throttle_write(const BlockWrite& write);
 
   NodeSelector& nodes_;

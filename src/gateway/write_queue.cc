@@ -8,6 +8,7 @@ namespace caldera {
 namespace {
 
 constexpr uint32_t kMaxSparseFlowBlockCount = 4;
+constexpr Duration kActivityPeriod = 25ms;
 
 // Removes the oldest writes of `flow`: at least one, and until they have `block_quota` blocks.
 void take_writes(WriteQueue::Flow& flow, uint64_t block_quota, WriteGroup& group) {
@@ -30,10 +31,22 @@ void WriteQueue::add_write(BlockWrite& write) {
   Flow& flow = write.lease->journal_flow;
   if (flow.writes.empty()) {
     flows_.push_back(&flow);
+    record_activity(flow);
   }
   flow.writes.push_back(&write);
   flow.block_count += write.block_count;
   block_count_ += write.block_count;
+}
+
+void WriteQueue::record_activity(Flow& flow) {
+  if (const Instant now = get_cached_time(); now >= period_end_time_) {
+    previous_period_flow_count_ = now < period_end_time_ + kActivityPeriod ? period_flow_count_ : 0;
+    period_flow_count_ = 0;
+    period_end_time_ = now + kActivityPeriod;
+  }
+  if (std::exchange(flow.activity_period_end_time, period_end_time_) != period_end_time_) {
+    ++period_flow_count_;
+  }
 }
 
 std::vector<WriteGroup> WriteQueue::take_groups(uint32_t max_block_count) {

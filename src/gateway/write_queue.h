@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -17,6 +18,7 @@ class WriteQueue {
   struct Flow {
     std::vector<BlockWrite*> writes;
     uint32_t block_count = 0;
+    Instant activity_period_end_time;  // Of the period of its last write.
   };
 
   void add_write(BlockWrite& write);
@@ -30,10 +32,20 @@ class WriteQueue {
   // When a write was added to the empty queue, or a batch left others behind.
   Instant get_start_time() const { return start_time_; }
 
+  // The number of leases that wrote in the 25 to 50 ms before the last write.
+  size_t get_active_flow_count() const {
+    return std::max(period_flow_count_, previous_period_flow_count_);
+  }
+
  private:
+  void record_activity(Flow& flow);
+
   std::vector<Flow*> flows_;  // Those that are not empty, in the order of their turns.
   uint64_t block_count_ = 0;
   Instant start_time_;
+  Instant period_end_time_;
+  size_t period_flow_count_ = 0;
+  size_t previous_period_flow_count_ = 0;
 };
 
 }  // namespace caldera

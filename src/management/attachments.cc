@@ -1,11 +1,12 @@
 #include "management/attachments.h"
 
 #include "base/percent_encoding.h"
+#include "management/gateway_probe.h"
 #include "management/membership.h"
 #include "management/shard_affinity.h"
 #include "management/targets.h"
 #include "management/usage_guards.h"
-#include "protocol/export_name.h"
+#include "protocol/client_tag.h"
 
 namespace caldera::management {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 struct NbdEndpoint {
   std::string address;
   bool requires_tls = false;
+  std::string rpc_address;  // Empty for a gateway group.
 };
 
 struct Gateways {
@@ -42,7 +44,8 @@ Task<Result<Gateways>> load_gateways(Context context) {
   for (const proto::Membership::Service& service : membership.services()) {
     const proto::ServiceHeartbeatRequest& gateway = service.registration();
     if (gateway.role() == proto::ServiceHeartbeatRequest::ROLE_GATEWAY) {
-      gateways.endpoints[gateway.name()] = {gateway.nbd_address(), gateway.requires_nbd_tls()};
+      gateways.endpoints[gateway.name()] = {gateway.nbd_address(), gateway.requires_nbd_tls(),
+                                            gateway.rpc_address()};
     }
     if (!gateway.group().empty()) {
       gateways.endpoints.try_emplace(gateway.group(), gateway.group_address(),
@@ -57,6 +60,18 @@ Task<Result<Gateways>> load_gateways(Context context) {
     gateways.other_running_names = std::exchange(gateways.running_names, std::move(running_groups));
   }
   co_return gateways;
+}
+
+// Listings and error messages print `host`.
+Status validate_host(std::string_view host) {
+  constexpr size_t kMaxHostSize = 255;
+  const auto is_printable = [](char character) { return character >= ' ' && character <= '~'; };
+  if (host.size() > kMaxHostSize || !std::ranges::all_of(host, is_printable)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid host {:?}: expected at most {} printable ASCII characters", host,
+                      kMaxHostSize);
+  }
+  return {};
 }
 
 Status check_gateway_exists(const Gateways& gateways, const std::string& name) {
@@ -91,7 +106,7 @@ Status check_compatible(const Target& target, const ExistingAttachment& existing
                       "'{}' is attached at gateway '{}': detach it first, or force the attach",
                       target.name, existing.gateway);
   }
-  if (options.is_shared != existing.is_shared) {
+  if (options.is_shared != existing.is_shared && (options.is_shared || !options.is_read_only)) {
     return make_error(
         ErrorCode::kConflict,
         "'{}' is attached at gateway '{}' as {}: detach it first, or force the attach", target.name,
@@ -144,23 +159,84 @@ Result<std::vector<Attachment>> assign_gateways(const Gateways& gateways, const 
   return attachments;
 }
 
+using Reachabilities = std::map<std::string, Status>;  // By the name of a gateway or a group.
+
+// Probes those of `names` that are not in `reachabilities`, and returns all reachable `names`.
+Task<std::vector<std::string>> find_reachable_gateways(Network& network, const Gateways& gateways,
+                                                       std::vector<std::string> names,
+                                                       Reachabilities& reachabilities) {
+  constexpr size_t kMaxConcurrentProbeCount = 256;
+  const auto run_probe = [](Task<Status> probe, Status& result) -> Task<> {
+    result = co_await probe;
+  };
+  TaskScope probes;
+  for (const std::string& name : names) {
+    if (const auto [entry, is_new] = reachabilities.try_emplace(name); is_new) {
+      const NbdEndpoint& endpoint = gateways.endpoints.at(name);
+      probes.spawn(
+          run_probe(probe_gateway(network, endpoint.address, endpoint.rpc_address), entry->second));
+    }
+    while (probes.size() >= kMaxConcurrentProbeCount) {
+      co_await probes.wait_for_next();
+    }
+  }
+  co_await probes.join();
+  std::erase_if(names, [&](const std::string& name) { return !reachabilities.at(name); });
+  co_return names;
+}
+
+// As assign_gateways(). If the client cannot reach one of those, the choice is repeated among the
+// gateways that it can reach, if there are any.
+Task<Result<std::vector<Attachment>>> assign_reachable_gateways(
+    Gateways gateways, const Targets& targets, std::span<const ExistingAttachment> existing,
+    const AttachOptions& options) {
+  CO_ASSIGN_OR_RETURN(auto attachments, assign_gateways(gateways, targets, existing, options));
+  if (options.client_network == nullptr) {
+    co_return attachments;
+  }
+  Network& network = *options.client_network;
+  Reachabilities reachabilities;
+  std::vector<std::string> names;
+  std::ranges::transform(attachments, std::back_inserter(names), &Attachment::gateway);
+  const size_t reachable_count =
+      (co_await find_reachable_gateways(network, gateways, names, reachabilities)).size();
+  if (reachable_count < names.size() && !options.gateway) {
+    // A group's address is briefly unreachable in a failover, so its members are no substitute.
+    names =
+        co_await find_reachable_gateways(network, gateways, gateways.running_names, reachabilities);
+    if (!names.empty()) {
+      gateways.running_names = std::move(names);
+      CO_ASSIGN_OR_RETURN(attachments, assign_gateways(gateways, targets, existing, options));
+    }
+  }
+  for (Attachment& attachment : attachments) {
+    attachment.reachability = reachabilities.at(attachment.gateway);
+  }
+  co_return attachments;
+}
+
 std::string format_uri(const NbdEndpoint& endpoint, std::string_view export_name) {
-  const auto& [address, requires_tls] = endpoint;
+  const std::string& address = endpoint.address;
   return address.starts_with('/')
              ? fmt::format("nbd+unix:///{}?socket={}", export_name, percent_encode_path(address))
-             : fmt::format("{}://{}/{}", requires_tls ? "nbds" : "nbd", address, export_name);
+             : fmt::format("{}://{}/{}", endpoint.requires_tls ? "nbds" : "nbd", address,
+                           export_name);
 }
 
 Task<Result<std::vector<Attachment>>> attach_targets(Context context, const Targets& targets,
                                                      std::vector<ExistingAttachment> existing,
                                                      AttachOptions options) {
+  CO_RETURN_IF_ERROR(validate_host(options.host));
   CO_ASSIGN_OR_RETURN(const Gateways gateways, co_await load_gateways(context));
-  CO_ASSIGN_OR_RETURN(auto attachments, assign_gateways(gateways, targets, existing, options));
+  CO_ASSIGN_OR_RETURN(auto attachments,
+                      co_await assign_reachable_gateways(gateways, targets, existing, options));
   std::string secrets(2 * targets.size() * kAttachmentSecretSize, '\0');
   context.cluster.get_runtime().random.generate_secret(std::as_writable_bytes(std::span(secrets)));
   proto::AttachRequest prototype;
   prototype.set_is_shared(options.is_shared);
   prototype.set_force(options.is_forced);
+  prototype.set_is_read_only(options.is_read_only);
+  prototype.set_host(options.host);
   CO_RETURN_IF_ERROR(co_await call_in_batches(
       context, targets, methods::kAttach, prototype,
       [&](proto::AttachRequest& request, size_t index) {
@@ -180,6 +256,10 @@ Task<Result<std::vector<Attachment>>> attach_targets(Context context, const Targ
         // The response to a repeated request names the gateway that the first attempt chose.
         RETURN_IF_ERROR(check_gateway_exists(gateways, result.gateway()));
         attachments[index].gateway = result.gateway();
+        attachments[index].client = get_client_number(ClientId(result.client()));
+        if (result.has_owner()) {
+          attachments[index].owner = ClientId(result.owner());
+        }
         attachments[index].uri =
             format_uri(gateways.endpoints.at(result.gateway()),
                        format_export_name({targets[index].shard, AttachmentId(result.attachment()),
@@ -196,6 +276,10 @@ Task<Result<std::vector<Attachment>>> attach_volumes(Context context,
                                                      std::vector<std::string> names,
                                                      AttachOptions options) {
   CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, std::move(names)));
+  if (options.is_read_only) {  // A leader of release 0.3.0 would ignore the field.
+    CO_RETURN_IF_ERROR(
+        co_await require_active_format(context, kFormatVersion4, "a read-only client"));
+  }
   CO_ASSIGN_OR_RETURN(const auto volumes, co_await get_volumes(context, targets));
   std::vector<ExistingAttachment> existing;
   existing.reserve(volumes.size());
@@ -266,7 +350,11 @@ Task<Status> detach_unused_volumes(Context context, std::vector<std::string> nam
   Attempt attempt;
   CO_RETURN_IF_ERROR(co_await ensure_attempt(context, attempt));
   CO_RETURN_IF_ERROR(co_await check_no_writer_connected(context, names));
-  co_return co_await detach_volumes(context, std::move(names));
+  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, std::move(names)));
+  CO_RETURN_IF_ERROR(co_await check_no_active_owner(context, targets));
+  proto::TargetsRequest request;
+  request.set_requires_no_owner(true);  // A client may acquire the lock after the checks.
+  co_return co_await apply_to_targets(context, targets, methods::kDetach, request);
 }
 
 Task<Status> detach_snapshots(Context context, std::vector<SnapshotName> names) {

@@ -3,7 +3,7 @@
 #include <ranges>
 #include <set>
 
-#include "management/history_status.h"
+#include "management/recovery/history_status.h"
 #include "metadata/cluster/cluster_state_machine.h"
 #include "metadata/recovery/cluster_summary.h"
 #include "metadata/recovery/recovery_methods.h"
@@ -92,9 +92,6 @@ class ClusterSurveyor {
     CO_ASSIGN_OR_RETURN(const Address node, parse_address(address));
     auto response = co_await context_.cluster.get_rpc().call(
         node, methods::kGetClusterSummary, {}, {}, {.timeout = context_.query_timeout});
-    if (has_error(response, ErrorCode::kUnsupported)) {
-      co_return Status();
-    }
     CO_RETURN_IF_ERROR(response);
     add_addresses(response->body);
     if (!is_replica_empty) {

@@ -1,8 +1,8 @@
 // Finds out which cluster the metadata nodes belong to, and where its groups are, without a leader.
 #pragma once
 
-#include "management/metadata_backup.h"
-#include "management/replica_survey.h"
+#include "management/recovery/metadata_backup.h"
+#include "management/recovery/replica_survey.h"
 
 namespace caldera::management {
 

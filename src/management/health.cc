@@ -5,9 +5,9 @@
 #include <set>
 
 #include "base/units.h"
-#include "management/history_status.h"
 #include "management/link_health.h"
 #include "management/membership.h"
+#include "management/recovery/history_status.h"
 #include "management/space_health.h"
 #include "management/storage_health.h"
 #include "protocol/geometry.h"

@@ -2,12 +2,33 @@
 
 #include <fmt/chrono.h>
 
-#include "management/recovery_plan.h"
+#include "management/recovery/recovery_plan.h"
 
 namespace caldera::management {
+namespace {
+
+Json make_clients_json(const std::vector<ClientInfo>& clients) {
+  Json array = Json::array();
+  for (const ClientInfo& info : clients) {
+    array.push_back({{"client", info.client.value},
+                     {"host", info.host.empty() ? Json() : Json(info.host)},
+                     {"is_read_only", info.is_read_only},
+                     {"is_owner", info.is_owner},
+                     {"is_waiting", info.is_waiting},
+                     {"is_fenced", info.is_fenced},
+                     {"is_disconnected", info.is_disconnected}});
+  }
+  return array;
+}
+
+}  // namespace
 
 Json make_attachment_json(const Attachment& attachment) {
-  return {{"name", attachment.name}, {"gateway", attachment.gateway}, {"uri", attachment.uri}};
+  return {{"name", attachment.name},
+          {"gateway", attachment.gateway},
+          {"uri", attachment.uri},
+          {"client", attachment.client.value},
+          {"owner", attachment.owner ? Json(attachment.owner->value) : Json()}};
 }
 
 Json make_changed_range_json(const ChangedRange& range) {
@@ -118,9 +139,11 @@ Json make_schedule_json(const ScheduleInfo& schedule) {
 Json make_snapshot_json(const SnapshotInfo& snapshot) {
   return {{"volume", snapshot.volume},
           {"name", snapshot.name},
+          {"id", snapshot.id},
           {"created_at", format_time(snapshot.created_at)},
           {"size_bytes", snapshot.size_bytes},
-          {"gateway", to_json_or_null(snapshot.gateway)}};
+          {"gateway", to_json_or_null(snapshot.gateway)},
+          {"clients", make_clients_json(snapshot.clients)}};
 }
 
 Json make_status_json(const ClusterStatus& status) {
@@ -189,10 +212,12 @@ Json make_usage_total_json(const UsageTotal& total) {
 
 Json make_volume_json(const VolumeInfo& volume) {
   return {{"name", volume.name},
+          {"id", volume.id},
           {"size_bytes", volume.size_bytes},
           {"gateway", to_json_or_null(volume.gateway)},
           {"holder", to_json_or_null(volume.holder)},
           {"shared", volume.is_shared},
+          {"clients", make_clients_json(volume.clients)},
           {"shard", volume.shard.value},
           {"snapshot_count", volume.snapshot_count},
           {"stored_bytes", volume.stored_bytes},

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "management/membership.h"
+#include "metadata/cluster/format_support.h"
 #include "protocol/geometry.h"
 #include "protocol/reachability_methods.h"
 #include "rpc/builtin_methods.h"
@@ -53,6 +54,21 @@ void assess_cut_replicas(const ClusterReports& reports, ClusterStatus& status) {
                     "and the disk of the second.",
                     format_names(links)));
   }
+}
+
+// Nodes of earlier releases can run beside this one only from format version 3 on.
+Status check_rolling_restart_supported(const proto::Membership& membership) {
+  if (membership.format_version() >= kFormatVersion3 ||
+      !has_error(
+          check_nodes_support_format(membership, kNewestFormatVersion, DownNodePolicy::kIgnore),
+          ErrorCode::kConflict)) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kUnsupported,
+      "the upgrade to {} cannot be a rolling restart, because the active format version {} is "
+      "below {}: stop all nodes, install the new release on every host, and start them",
+      get_release_version(), membership.format_version(), kFormatVersion3);
 }
 
 }  // namespace
@@ -120,7 +136,7 @@ void assess_metadata_links(const ClusterReports& reports, ClusterStatus& status)
 }
 
 Status check_storage_links_tested(const proto::Membership& membership) {
-  if (membership.format_version() < kFormatVersion3 || membership.storage_nodes().empty()) {
+  if (membership.storage_nodes().empty()) {
     return {};  // No gateway sends a report.
   }
   std::vector<std::string> names;
@@ -144,6 +160,7 @@ Task<Result<proto::Membership>> load_membership_with_tested_links(Context contex
   constexpr Duration kDeadlineMargin = 3s;  // For the next heartbeats and the caller's queries.
   while (true) {
     CO_ASSIGN_OR_RETURN(proto::Membership membership, co_await load_fresh_membership(context));
+    CO_RETURN_IF_ERROR(check_rolling_restart_supported(membership));
     if (check_storage_links_tested(membership) ||
         get_time() + kDeadlineMargin >= context.deadline) {
       co_return membership;

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "management/membership.h"
-#include "management/replica_survey.h"
+#include "management/recovery/replica_survey.h"
 #include "management/requests.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/group_layout.h"

@@ -78,26 +78,17 @@ Task<Result<std::set<MapKey>>> find_maps_with_missing_parent(
 Task<> assess_missing_parents(Context context, const ClusterReports& reports,
                               ClusterStatus& status) {
   const std::set<MapReference> pinned_versions = list_pinned_versions(reports);
-  const bool has_all_lists =
-      std::ranges::all_of(reports.shards, &proto::ShardStatistics::has_parents);
-  // Format version 1 admits leaders of release 0.1.0, which lack methods::kListLinks.
-  const bool needs_verification = has_all_lists
-                                      ? has_unpinned_parent(reports, pinned_versions)
-                                      : reports.membership.format_version() >= kFormatVersion2;
-  if (status.health == Health::kUnavailable || !needs_verification) {
+  if (status.health == Health::kUnavailable || !has_unpinned_parent(reports, pinned_versions)) {
     co_return;
   }
   // The shards have answered at different times, so the lists alone prove no loss.
   context.deadline = std::min(context.deadline, get_time() + context.query_timeout);
   const auto maps = co_await find_maps_with_missing_parent(context, pinned_versions);
   if (!maps) {
-    std::string message = fmt::format(
-        "The parents of the clones could not be verified ({}). Run 'caldera check'.", maps.error());
-    if (has_all_lists) {
-      add_problem(status, Health::kDegraded, std::move(message));
-    } else {
-      status.warnings.push_back(std::move(message));  // Nothing indicates a loss.
-    }
+    add_problem(
+        status, Health::kDegraded,
+        fmt::format("The parents of the clones could not be verified ({}). Run 'caldera check'.",
+                    maps.error()));
   } else if (!maps->empty()) {
     status.tolerated_data_failure_count = 0;
     add_problem(status, Health::kUnavailable,

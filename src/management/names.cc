@@ -84,6 +84,14 @@ Result<SnapshotName> parse_snapshot_name(std::string_view text) {
   return name;
 }
 
+Result<std::vector<SnapshotName>> parse_snapshot_names(const std::vector<std::string>& texts) {
+  std::vector<SnapshotName> names;
+  for (const std::string& text : texts) {
+    ASSIGN_OR_RETURN(names.emplace_back(), parse_snapshot_name(text));
+  }
+  return names;
+}
+
 std::string format_snapshot_name(const SnapshotName& name) {
   return fmt::format("{}@{}", name.volume, name.snapshot);
 }

@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "base/units.h"
@@ -35,6 +36,7 @@ Status validate_volume_size(uint64_t size_bytes);
 
 // Converts from and to "VOLUME@SNAPSHOT". Parsing validates both names.
 Result<SnapshotName> parse_snapshot_name(std::string_view text);
+Result<std::vector<SnapshotName>> parse_snapshot_names(const std::vector<std::string>& texts);
 std::string format_snapshot_name(const SnapshotName& name);
 
 }  // namespace caldera::management

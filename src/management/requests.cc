@@ -27,6 +27,14 @@ Task<Status> ensure_attempt(Context& context, Attempt& attempt) {
   co_return Status();
 }
 
+Task<Status> require_active_format(Context context, FormatVersion required_version,
+                                   std::string_view feature) {
+  if (context.cluster.get_format_version() < required_version) {
+    CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(context.deadline));
+  }
+  co_return require_format_version(context.cluster.get_format_version(), required_version, feature);
+}
+
 Task<Result<std::string>> assign_request_id(Context context, Attempt::Sequence sequence) {
   if (context.attempt == nullptr) {
     co_return co_await reserve_request_id(context);

@@ -38,6 +38,10 @@ Task<Result<std::string>> reserve_request_id(Context context);
 // objects that have their names now, however long its checks take.
 Task<Status> ensure_attempt(Context& context, Attempt& attempt);
 
+// Fails as require_format_version() does, after it has confirmed the active version.
+Task<Status> require_active_format(Context context, FormatVersion required_version,
+                                   std::string_view feature);
+
 // Returns the identifier of the operation's next request in `sequence`. It is new unless `context`
 // has an Attempt. All attempts must send the requests of one sequence in the same order.
 Task<Result<std::string>> assign_request_id(Context context, Attempt::Sequence sequence);

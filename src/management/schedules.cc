@@ -115,4 +115,22 @@ Task<Result<std::vector<ScheduleInfo>>> list_schedules(Context context) {
   co_return schedules;
 }
 
+Task<Status> check_rename_keeps_schedules(Context context, std::string name, std::string new_name) {
+  CO_RETURN_IF_ERROR(validate_name("volume", name));
+  CO_RETURN_IF_ERROR(validate_name("volume", new_name));
+  if (context.is_replay()) {
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(const std::vector<ScheduleInfo> schedules, co_await list_schedules(context));
+  for (const ScheduleInfo& schedule : schedules) {
+    if (name.starts_with(schedule.volume_prefix) && !new_name.starts_with(schedule.volume_prefix)) {
+      co_return make_error(ErrorCode::kConflict,
+                           "schedule '{}' would take no more snapshots of volume '{}', because "
+                           "'{}' lacks the prefix '{}': add --leave-schedules to accept that",
+                           schedule.name, name, new_name, schedule.volume_prefix);
+    }
+  }
+  co_return Status();
+}
+
 }  // namespace caldera::management

@@ -45,6 +45,9 @@ Task<Status> set_schedule(Context context, ScheduleChange change);
 // Its snapshots stay, and no longer expire.
 Task<Status> delete_schedule(Context context, std::string name);
 
+// Fails with kConflict if a schedule selects a volume named `name`, but none named `new_name`.
+Task<Status> check_rename_keeps_schedules(Context context, std::string name, std::string new_name);
+
 // Sorted by name.
 Task<Result<std::vector<ScheduleInfo>>> list_schedules(Context context);
 

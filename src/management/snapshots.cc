@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "management/object_ids.h"
 #include "management/targets.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/snapshot_set.h"
@@ -264,9 +265,11 @@ Task<Status> list_shard_snapshots(Context context, ShardId shard, uint64_t volum
     snapshots[snapshot.volume_name()].push_back(
         {.volume = snapshot.volume_name(),
          .name = snapshot.name(),
+         .id = format_snapshot_id(snapshot),
          .created_at = WallTime(snapshot.created_at_ms() * 1ms),
          .size_bytes = snapshot.size_bytes(),
-         .gateway = snapshot.gateway().empty() ? std::nullopt : std::optional(snapshot.gateway())});
+         .gateway = snapshot.gateway().empty() ? std::nullopt : std::optional(snapshot.gateway()),
+         .clients = make_client_list(snapshot.clients())});
   }
   co_return Status();
 }
@@ -422,6 +425,11 @@ Task<Status> roll_back_snapshot(Context context, SnapshotName name) {
   Attempt attempt;
   CO_RETURN_IF_ERROR(co_await ensure_attempt(context, attempt));
   CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, {name}));
+  // A shard checks the protection only from format version 4 on.
+  if (!context.is_repeated()) {
+    CO_ASSIGN_OR_RETURN(const auto volumes, co_await get_volumes(context, targets));
+    CO_RETURN_IF_ERROR(check_unprotected(name.volume, volumes.front().is_protected()));
+  }
   co_return co_await apply_to_targets(context, targets, methods::kRollbackVolumes);
 }
 

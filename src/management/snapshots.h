@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "management/clients.h"
 #include "management/targets.h"
 
 namespace caldera::management {
@@ -11,9 +12,11 @@ namespace caldera::management {
 struct SnapshotInfo {
   std::string volume;
   std::string name;
+  std::string id;
   WallTime created_at;
   uint64_t size_bytes = 0;
   std::optional<std::string> gateway;  // Absent if the snapshot is detached.
+  std::vector<ClientInfo> clients;
 };
 
 // Up to 2,048 snapshots of volumes in one shard are taken at one instant, and so are those of one

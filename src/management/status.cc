@@ -4,12 +4,12 @@
 #include <set>
 
 #include "management/health.h"
-#include "management/history_status.h"
 #include "management/link_health.h"
 #include "management/membership.h"
 #include "management/missing_parents.h"
 #include "management/queries.h"
-#include "management/quorum_diagnosis.h"
+#include "management/recovery/history_status.h"
+#include "management/recovery/quorum_diagnosis.h"
 #include "management/requests.h"
 #include "management/witness_links.h"
 #include "protocol/cluster_management_methods.h"

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "management/schedules.h"
 #include "management/targets.h"
 #include "management/volume_changes.h"
 #include "protocol/trash_name.h"
@@ -101,6 +102,15 @@ Task<Status> restore_from_trash(Context context, std::string entry,
     status.error().message += ": restore the entry under another name, with --as";
   }
   co_return status;
+}
+
+Task<Status> restore_within_schedules(Context context, std::string entry,
+                                      std::optional<std::string> new_name) {
+  if (new_name) {
+    const std::string former_name = entry.substr(0, entry.find(':'));
+    CO_RETURN_IF_ERROR(co_await check_rename_keeps_schedules(context, former_name, *new_name));
+  }
+  co_return co_await restore_from_trash(context, std::move(entry), std::move(new_name));
 }
 
 Task<Status> delete_from_trash(Context context, std::vector<std::string> entries) {

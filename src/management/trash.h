@@ -26,4 +26,8 @@ Task<Status> restore_from_trash(Context context, std::string entry,
                                 std::optional<std::string> new_name);
 Task<Status> delete_from_trash(Context context, std::vector<std::string> entries);
 
+// As restore_from_trash(), but also fails as check_rename_keeps_schedules() does.
+Task<Status> restore_within_schedules(Context context, std::string entry,
+                                      std::optional<std::string> new_name);
+
 }  // namespace caldera::management

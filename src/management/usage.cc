@@ -104,10 +104,9 @@ Task<Status> load_shard_usage(Context context, ShardId shard, UsageListing& list
 // not name the shard of its clone, so all are asked, until the clone of each pin is found.
 Task<Status> load_dependents(Context context, ShardId volume_shard,
                              const proto::ListUsageResponse& page, UsageListing& listing) {
-  const bool lists_pins = std::ranges::all_of(page.maps(), &proto::MapUsage::has_may_have_children);
   proto::ListUsageRequest request;
   for (const proto::MapUsage& map : page.maps()) {
-    if (!lists_pins || map.may_have_children()) {
+    if (map.may_have_children()) {
       *request.add_parents() = to_proto(MapReference{volume_shard, MapId(map.map()), Version()});
     }
   }
@@ -116,9 +115,8 @@ Task<Status> load_dependents(Context context, ShardId volume_shard,
   }
   CO_RETURN_IF_ERROR(co_await load_shard_usage(context, volume_shard, listing, request));
   const auto is_complete = [&] {
-    return lists_pins && std::ranges::all_of(page.pin_owners(), [&](uint64_t owner) {
-             return listing.has_pin_owner(owner);
-           });
+    return std::ranges::all_of(page.pin_owners(),
+                               [&](uint64_t owner) { return listing.has_pin_owner(owner); });
   };
   if (is_complete()) {
     co_return Status();

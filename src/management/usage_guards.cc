@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "management/clients.h"
 #include "management/health.h"
 #include "management/membership.h"
 #include "management/statistics_client.h"
@@ -19,6 +20,10 @@ constexpr Duration kWriterPollInterval = 100ms;
 constexpr Duration kGatewayQueryTimeout = 1s;
 // The time for the relays to reconnect to a gateway that has restarted.
 constexpr Duration kReconnectionDelay = 2s;
+
+bool can_poll_again(Context context, int poll_count) {
+  return poll_count < kWriterPollCount && get_time() + 2 * kGatewayQueryTimeout < context.deadline;
+}
 
 struct WriterSurvey {
   std::vector<std::string> written_volumes;
@@ -106,7 +111,7 @@ Task<Status> check_no_writer_connected(Context context, std::vector<std::string>
     if (survey.written_volumes.empty() && survey.silent_gateways.empty()) {
       break;
     }
-    if (poll_count < kWriterPollCount && get_time() + 2 * kGatewayQueryTimeout < context.deadline) {
+    if (can_poll_again(context, poll_count)) {
       co_await sleep_for(kWriterPollInterval);
     } else if (!survey.written_volumes.empty()) {
       co_return make_error(ErrorCode::kConflict,
@@ -121,6 +126,31 @@ Task<Status> check_no_writer_connected(Context context, std::vector<std::string>
     }
   }
   co_return Status();
+}
+
+Task<Status> check_no_active_owner(Context context, const Targets& targets,
+                                   std::optional<ClientId> client) {
+  for (int poll_count = 1;; ++poll_count) {
+    CO_ASSIGN_OR_RETURN(const auto volumes, co_await get_volumes(context, targets));
+    std::vector<std::string> owners;
+    for (const proto::VolumeInfo& volume : volumes) {
+      for (const ClientInfo& info : make_client_list(volume.clients())) {
+        if (info.is_owner && !info.is_disconnected && client.value_or(info.client) == info.client) {
+          owners.push_back(fmt::format("{} is the owner of '{}'",
+                                       format_client(info.client, info.host), volume.name()));
+        }
+      }
+    }
+    if (owners.empty()) {
+      co_return Status();
+    }
+    if (!can_poll_again(context, poll_count)) {
+      co_return make_error(ErrorCode::kConflict,
+                           "{}: stop it first, or detach with --force, which fails its I/O",
+                           format_name_list(owners));
+    }
+    co_await sleep_for(kWriterPollInterval);
+  }
 }
 
 Task<Status> check_no_volume_attached(Context context, std::vector<std::string> names) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "management/nodes.h"
+#include "management/object_ids.h"
+#include "management/schedules.h"
 #include "management/shard_affinity.h"
 #include "management/targets.h"
 #include "management/volume_changes.h"
@@ -17,6 +19,7 @@ VolumeLimits make_volume_limits(const proto::VolumeLimits& message) {
 
 VolumeInfo make_volume_info(const proto::VolumeInfo& message, ShardId shard) {
   return {.name = message.name(),
+          .id = format_volume_id(message.volume()),
           .size_bytes = message.size_bytes(),
           .gateway = message.gateway().empty() ? std::nullopt : std::optional(message.gateway()),
           .holder = message.holder().empty() ? std::nullopt : std::optional(message.holder()),
@@ -29,7 +32,8 @@ VolumeInfo make_volume_info(const proto::VolumeInfo& message, ShardId shard) {
           .is_flattening = message.is_flattening(),
           .is_protected = message.is_protected(),
           .usage = make_usage_figures(message.usage()),
-          .snapshot_used_bytes = message.snapshot_used_bytes()};
+          .snapshot_used_bytes = message.snapshot_used_bytes(),
+          .clients = make_client_list(message.clients())};
 }
 
 Task<Status> check_volumes_absent(Context context, std::span<const std::string> names) {
@@ -186,6 +190,12 @@ Task<Status> rename_volume(Context context, std::string name, std::string new_na
   proto::ChangeVolumesRequest request;
   request.mutable_rename()->set_new_name(new_name);
   co_return co_await change_volumes(context, {&name, 1}, std::move(request));
+}
+
+Task<Status> rename_volume_within_schedules(Context context, std::string name,
+                                            std::string new_name) {
+  CO_RETURN_IF_ERROR(co_await check_rename_keeps_schedules(context, name, new_name));
+  co_return co_await rename_volume(context, std::move(name), std::move(new_name));
 }
 
 Task<Status> set_volumes_protected(Context context, std::vector<std::string> names,

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "management/clients.h"
 #include "management/context.h"
 #include "management/names.h"
 #include "protocol/usage.pb.h"
@@ -35,6 +36,7 @@ UsageFigures make_usage_figures(const proto::UsageFigures& message);
 
 struct VolumeInfo {
   std::string name;
+  std::string id;
   uint64_t size_bytes = 0;
   std::optional<std::string> gateway;  // Absent if the volume is detached.
   std::optional<std::string> holder;   // The gateway that has opened it, also within a group.
@@ -48,6 +50,7 @@ struct VolumeInfo {
   bool is_protected = false;
   UsageFigures usage;  // As last measured. `is_current` also covers the snapshots.
   uint64_t snapshot_used_bytes = 0;
+  std::vector<ClientInfo> clients;
 
   uint64_t get_total_used_bytes() const { return usage.used_bytes + snapshot_used_bytes; }
 };
@@ -91,7 +94,10 @@ struct LimitChange {
 // The volume may be attached.
 Task<Status> set_volume_limits(Context context, std::string name, LimitChange change);
 
+// The second fails as check_rename_keeps_schedules() does.
 Task<Status> rename_volume(Context context, std::string name, std::string new_name);
+Task<Status> rename_volume_within_schedules(Context context, std::string name,
+                                            std::string new_name);
 
 // Sorted by name. Only the second includes the names of protocol/trash_name.h.
 Task<Result<std::vector<VolumeInfo>>> list_volumes(Context context);

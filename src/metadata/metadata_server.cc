@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/protobuf.h"
 #include "metadata/cluster/cluster_service.h"
+#include "metadata/cluster/cluster_time.h"
 #include "metadata/cluster/group_availability.h"
 #include "metadata/cluster/replica_supervisor.h"
 #include "metadata/reachability_check.h"
@@ -109,6 +110,7 @@ class MetadataNode {
     server_.handle(methods::kProbeWitnesses, [this](proto::GetHistoryStatusRequest request) {
       return probe_witnesses(cluster_, ShardId(request.shard()));
     });
+    server_.handle(methods::kGetWallTime, report_wall_time);
     server_.handle(methods::kFormCluster, [this](proto::Empty) { return form_cluster(); });
     CO_RETURN_IF_ERROR(server_.listen(options_.listen_address.value_or(options_.address)));
     log_info("metadata node started", {{"name", options_.name},

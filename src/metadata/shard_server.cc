@@ -3,11 +3,11 @@
 #include <functional>
 
 #include "metadata/recovery/recovery_methods.h"
-#include "metadata/shard/edit_admission.h"
 #include "metadata/shard/queries.h"
 #include "metadata/shard/shard.h"
 #include "metadata/shard/usage_queries.h"
 #include "protocol/cluster_management_methods.h"
+#include "protocol/confirmation_message.h"
 #include "protocol/history_methods.h"
 #include "protocol/holder_methods.h"
 #include "protocol/idempotency_methods.h"
@@ -42,7 +42,7 @@ constexpr std::array kOtherChangeMethods{
     methods::kAttach.id,          methods::kCloseRequests.id,     methods::kCreateVolumes.id,
     methods::kDeleteSnapshots.id, methods::kDeleteSnapshotSet.id, methods::kDeleteVolumes.id,
     methods::kDetach.id,          methods::kFlattenVolumes.id,    methods::kMoveAttachments.id,
-    methods::kSetVolumeLimits.id};
+    methods::kSetVolumeLimits.id, methods::kHandOver.id,          methods::kRevokeClient.id};
 
 // Returns std::nullopt unless `method_id` is a management change.
 template <typename Request>
@@ -182,6 +182,26 @@ void ShardServer::route_commit(const rpc::IncomingMessage& request, rpc::Respond
   }
 }
 
+Result<std::string> ShardServer::confirm_session(ByteSpan request_bytes) {
+  if (request_bytes.size() != sizeof(ConfirmSessionRequest)) {
+    return make_error(ErrorCode::kInvalidArgument, "a ConfirmSession request has {} bytes, not {}",
+                      request_bytes.size(), sizeof(ConfirmSessionRequest));
+  }
+  const auto request = load_record<ConfirmSessionRequest>(request_bytes);
+  ASSIGN_OR_RETURN(Shard* const shard, get_open_shard(ShardId(request.shard)));
+  ASSIGN_OR_RETURN(const raft::TermReport report, shard->get_replica().get_group().report_term());
+  if (report.is_leader) {
+    RETURN_IF_ERROR(shard->check_leases_unrevoked(request.session));
+  }
+  std::string response;
+  append_record(response,
+                ConfirmSessionHeader{.term = report.term,
+                                     .boot_nonce = report.boot_nonce,
+                                     .is_leader = report.is_leader,
+                                     .required_follower_count = report.required_follower_count});
+  return response + encode_records(report.follower_nonces);
+}
+
 template <typename Request, typename Response, typename Handler>
 void ShardServer::route_method(rpc::Method<Request, Response> method, Handler handler) {
   const bool is_inspection = std::ranges::count(kInspectionMethods, method.id) != 0;
@@ -194,8 +214,8 @@ void ShardServer::route_method(rpc::Method<Request, Response> method, Handler ha
         if (Status status = (*shard)->check_serving(!is_inspection); !status) {
           return reject_request<Response>(std::unexpected(std::move(status).error()));
         }
-        if constexpr (requires { request.verified_down_nodes(); }) {
-          if (Status status = admit_edit(cluster_, (*shard)->get_leader_term(), request); !status) {
+        if constexpr (requires { request.incarnations(); }) {
+          if (Status status = (*shard)->get_admission().admit_edit(request); !status) {
             return reject_request<Response>(std::unexpected(std::move(status).error()));
           }
         }
@@ -231,8 +251,17 @@ void ShardServer::register_data_methods() {
   route_method(methods::kCheckHolder, &Shard::check_holder);
   route_method(methods::kReplaceHolder, &Shard::replace_holder);
   route_command(methods::kClaimAttachment, commands::kClaimAttachment);
+  route_command(methods::kStoreOwnership, commands::kStoreOwnership);
   route_command(methods::kReleaseLease, commands::kReleaseLease);
   server_.handle(methods::kCommit, std::bind_front(&ShardServer::route_commit, this));
+  server_.handle(methods::kConfirmSession,
+                 [this](const rpc::IncomingMessage& request, rpc::Responder responder) {
+                   if (const Result<std::string> response = confirm_session(request.body)) {
+                     responder.send_response({.body = to_bytes(*response)});
+                   } else {
+                     responder.send_error(response.error());
+                   }
+                 });
   route_query(methods::kLoadMap, queries::load_map);
   route_query(methods::kLoadMapHeader, queries::load_map_header);
   route_method(methods::kLoadRange, &Shard::load_range);
@@ -245,7 +274,7 @@ void ShardServer::register_data_methods() {
   route_method(methods::kFindChunksWithoutSources, &Shard::find_chunks_without_sources);
   route_method(methods::kFindGarbage, &Shard::find_garbage);
   route_method(methods::kListReferences, &Shard::list_references);
-  route_command(methods::kReportMissing, commands::kMarkMissing);
+  route_method(methods::kReportMissing, &Shard::report_missing);
   route_method(methods::kPollJob, [this](Shard&, proto::PollJobRequest request) {
     JobService& service = job_services_.at(ShardId(request.shard()));
     return service.poll_job(std::move(request));
@@ -291,6 +320,8 @@ void ShardServer::register_management_methods() {
   route_command(methods::kUnpinSnapshots, commands::kUnpinSnapshots);
   route_method(methods::kAttach, &Shard::attach_targets);
   route_method(methods::kDetach, &Shard::detach_targets);
+  route_method(methods::kHandOver, &Shard::hand_over);
+  route_method(methods::kRevokeClient, &Shard::revoke_client);
   route_command(methods::kMoveAttachments, commands::kMoveAttachments);
   route_method(methods::kGetShardStatistics, &Shard::get_statistics);
   route_query(methods::kListMaps, queries::list_maps);

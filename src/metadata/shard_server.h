@@ -54,6 +54,7 @@ class ShardServer {
  private:
   Result<Shard*> get_open_shard(ShardId id);
   void route_commit(const rpc::IncomingMessage& request, rpc::Responder responder);
+  Result<std::string> confirm_session(ByteSpan request_bytes);
   void register_data_methods();
   void register_management_methods();
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -20,6 +21,7 @@ struct DeviceInfo {
   uint64_t size_bytes = 0;
   bool is_read_only = false;
   bool allows_multiple_connections = false;
+  bool has_durable_fences = false;  // If not, the client must remember that it was fenced.
   std::shared_ptr<DiskState> disk = std::make_shared<DiskState>();  // Devices of a disk share it.
 };
 
@@ -33,12 +35,8 @@ struct DirtyExtent {
   bool is_dirty = false;
 };
 
-// How a client shows that it still awaits the reply to a request, which may have been delayed.
-enum class LivenessCheck {
-  kNone,
-  kAcknowledgement,  // Its host acknowledges the first byte of the reply. So would a proxy.
-  kReconnection,     // The server closes the connection, and the client repeats the request.
-};
+// Succeeds once the client has shown that its connection was open at some time during the call.
+using LivenessCheck = std::function<Task<Status>()>;
 
 // One connection's access to a disk. The server checks bounds and the read-only flag first, and
 // passes ranges of any alignment with a nonzero length. A modification is durable when it
@@ -49,20 +47,25 @@ class BlockDevice {
 
   virtual const DeviceInfo& get_info() const = 0;
 
-  // Called before the reply that ends the negotiation, but not for INFO.
-  virtual Task<Status> begin_transmission() { co_return Status(); }
+  // Called before the reply that ends the negotiation, but not for INFO. `is_relay`: the client has
+  // requested InfoType::kLiveness.
+  virtual Task<Status> begin_transmission(bool /*is_relay*/) { co_return Status(); }
 
-  // Returns a number that changes with each modification, or kUnstableVersion. kBusy: the client
-  // must repeat the query.
-  virtual Result<VersionReply> query_version() {
-    return make_error(ErrorCode::kUnsupported, "the device has no version");
+  // Declares which instance of its client uses this connection.
+  virtual Task<Status> identify_instance(uint64_t /*instance_id*/) {
+    co_return make_error(ErrorCode::kUnsupported, "the device has no owner");
   }
 
-  // Makes this connection the writer, for a modification that the client has held back for
-  // `request_age`. kUnavailable closes the connection. kBusy: the client must repeat
-  // query_version() and the claim.
-  virtual Task<Status> claim_disk(Duration /*request_age*/) {
-    co_return make_error(ErrorCode::kUnsupported, "the device accepts no claim");
+  // Declares that an instance of this connection's client has ended. A success is durable.
+  virtual Task<Status> release_ownership(uint64_t /*instance_id*/) {
+    co_return make_error(ErrorCode::kUnsupported, "the device has no owner");
+  }
+
+  // Whether a modification that has arrived must wait for acquire_ownership(). It takes no memory
+  // of the disk meanwhile. start_write() follows even after an error, and then fails.
+  virtual bool must_acquire_ownership() const { return false; }
+  virtual Task<Status> acquire_ownership(LivenessCheck /*check_liveness*/) {
+    co_return make_error(ErrorCode::kUnsupported, "the device has no owner");
   }
 
   // Orders the started modifications of connection `predecessor_id` before those of this one, and
@@ -83,21 +86,19 @@ class BlockDevice {
     return make_error(ErrorCode::kUnsupported, "the device does not identify modifications");
   }
 
-  // Called with the header of each standard request. `pending_count` requests are unanswered,
-  // including this one unless it is a modification. A flush or an invalid request accesses no data.
-  virtual void record_request(size_t /*pending_count*/, bool /*accesses_data*/) {}
+  // Raises DeviceInfo::size_bytes if the disk has grown, and returns it.
+  virtual Result<uint64_t> refresh_size() {
+    return make_error(ErrorCode::kUnsupported, "the device has a fixed size");
+  }
 
-  // Called with the header of a valid modification, before its payload is received.
-  virtual void record_modification_request() {}
-
-  // Returns the check that precedes the connection's next modification.
-  virtual LivenessCheck get_liveness_check() const { return LivenessCheck::kNone; }
-
-  // Called with the successful reply to a modification that arrived at `arrival_time`.
-  virtual void record_acknowledgement(Instant /*arrival_time*/) {}
-
-  // Called when the client has sent DISC.
+  // Called when the client has sent DISC, once no further modification of it can start.
   virtual void record_disconnect() {}
+
+  // Resumes once the effect of record_disconnect() is durable.
+  virtual Task<> wait_for_release() { co_return; }
+
+  // Called when the peer has closed the connection without DISC.
+  virtual void record_hangup() {}
 
   // Whether this server cannot serve the disk at present, although another one may.
   virtual bool is_isolated() const { return false; }

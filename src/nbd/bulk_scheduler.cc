@@ -15,7 +15,7 @@ constexpr uint64_t kMaxCostPerRun = kMaxOperationSize;
 constexpr uint64_t kLengthPerScoreUnit = 128 * kKiB;
 constexpr int64_t kMaxScore = 64;
 
-// A thread's window is its share of the first plus the cost of its other recent Operations, or the
+// The window is the first plus the cost of the other recent Operations, or the
 // second for each waiting queue if that is more. journal/nbd-isolation.md has the measurements.
 constexpr uint64_t kMinWindowSize = 1536 * kKiB;
 constexpr uint64_t kWindowSizePerQueue = 192 * kKiB;
@@ -27,8 +27,6 @@ constexpr Duration kActivityPeriod = 250ms;
 constexpr Duration kBulkPeriod = 1s;
 // The first requests of a deep queue are not bulk requests. They arrive within this time.
 constexpr Duration kQueueFillTime = 5ms;
-// The shared time has this resolution, so that its cache line rarely moves between threads.
-constexpr Duration kSharedTimeResolution = kActivityPeriod / 100;
 
 uint64_t get_cost(const Operation& operation) {
   return std::min(operation.get_length(), kMaxOperationSize) +
@@ -45,14 +43,9 @@ void BulkScheduler::Queue::start_on_device(Operation operation, Buffer data) {
   }
 }
 
-BulkScheduler::BulkScheduler(std::shared_ptr<SharedState> shared) : shared_(std::move(shared)) {
-  set_background(true);
-}
-
 void BulkScheduler::submit_operation(Queue& queue, Operation operation, Buffer data, bool is_bulk) {
   const Instant now = get_cached_time();
-  const Instant interactive_time =
-      shared_->interactive_request_time.load(std::memory_order_relaxed);
+  const Instant interactive_time = interactive_request_time_;
   const auto score =
       static_cast<int64_t>(divide_round_up(operation.get_length(), kLengthPerScoreUnit));
   queue.bulk_score_ = std::clamp(queue.bulk_score_ + (is_bulk ? score : -1), -kMaxScore, kMaxScore);
@@ -60,9 +53,8 @@ void BulkScheduler::submit_operation(Queue& queue, Operation operation, Buffer d
     queue.interactive_start_time_ = now + kBulkPeriod;
   } else if (queue.interactive_start_time_ == Instant::max()) {
     queue.interactive_start_time_ = now + kQueueFillTime;
-  } else if (now >= queue.interactive_start_time_ &&
-             now >= interactive_time + kSharedTimeResolution) {
-    shared_->interactive_request_time.store(now, std::memory_order_relaxed);
+  } else if (now >= queue.interactive_start_time_) {
+    interactive_request_time_ = now;
   }
   add_small_operation_cost(is_bulk ? 0 : get_cost(operation), now);
   if (!is_bulk || queue.bulk_score_ <= 0 || now >= interactive_time + kActivityPeriod) {
@@ -128,7 +120,6 @@ void BulkScheduler::run() {
     }
     started_cost += start_in_window(queue, std::move(operation), std::move(data));
   }
-  set_active(!window_.empty());
   if (!window_.empty()) {
     Scheduler::get_current().schedule_at(*this, window_.front().expiry_time);
   }
@@ -141,7 +132,6 @@ uint64_t BulkScheduler::start_in_window(Queue& queue, Operation operation, Buffe
   window_.push_back({&queue, operation.get_offset(), cost, now,
                      now + scale_occupancy(kWindowEntryTimeout, cost)});
   window_cost_ += cost;
-  set_active(true);
   if (!is_pending()) {
     Scheduler::get_current().schedule_at(*this, window_.front().expiry_time);
   }
@@ -149,26 +139,17 @@ uint64_t BulkScheduler::start_in_window(Queue& queue, Operation operation, Buffe
   return cost;
 }
 
-void BulkScheduler::set_active(bool is_active) {
-  if (std::exchange(is_active_, is_active) != is_active) {
-    is_active ? ++shared_->active_scheduler_count : --shared_->active_scheduler_count;
-  }
-}
+uint64_t BulkScheduler::get_window_size() const { return kMinWindowSize + previous_period_cost_; }
 
-uint64_t BulkScheduler::get_window_share() const {
-  return kMinWindowSize / std::max<uint64_t>(shared_->active_scheduler_count, 1) +
-         previous_period_cost_;
-}
-
-// An Operation above the thread's share stays in the window for longer, so the mean is that share.
+// An Operation above the window's size stays in it for longer, so the mean is that size.
 Duration BulkScheduler::scale_occupancy(Duration duration, uint64_t cost) const {
-  return std::max(duration, Duration(duration.count() * cost / get_window_share()));
+  return std::max(duration, Duration(duration.count() * cost / get_window_size()));
 }
 
 bool BulkScheduler::is_window_full() const {
   const auto queue_count = static_cast<ptrdiff_t>(window_cost_ / kWindowSizePerQueue);
   const auto end = waiting_queues_.end();
-  return window_cost_ >= get_window_share() &&
+  return window_cost_ >= get_window_size() &&
          std::ranges::next(waiting_queues_.begin(), queue_count, end) == end;
 }
 

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <atomic>
 #include <deque>
-#include <memory>
 
 #include "nbd/block_device.h"
 #include "runtime/scheduler.h"
@@ -24,12 +22,6 @@ inline constexpr uint32_t kMinBulkWriteDepth = 48;
 // when it ends or after a timeout, so a slow network or a stalled volume cannot stop the others.
 class BulkScheduler final : private Runnable {
  public:
-  // The threads of a process share the network and the disks, so they divide one window.
-  struct SharedState {
-    std::atomic<Instant> interactive_request_time{Instant::min()};
-    std::atomic<uint64_t> active_scheduler_count;
-  };
-
   // The Operations of one connection. Destruction cancels those that have not started.
   class Queue : public ListHook {
    public:
@@ -46,8 +38,7 @@ class BulkScheduler final : private Runnable {
     std::deque<std::pair<Operation, Buffer>> operations_;
   };
 
-  explicit BulkScheduler(std::shared_ptr<SharedState> shared = std::make_shared<SharedState>());
-  ~BulkScheduler() override { set_active(false); }
+  BulkScheduler() { set_background(true); }
 
   // Passes a read or a modification to the device, now or later. `data` is the payload of a write.
   void submit_operation(Queue& queue, Operation operation, Buffer data, bool is_bulk);
@@ -67,13 +58,12 @@ class BulkScheduler final : private Runnable {
   void run() override;
   void add_small_operation_cost(uint64_t cost, Instant now);
   uint64_t start_in_window(Queue& queue, Operation operation, Buffer data);
-  void set_active(bool is_active);
-  uint64_t get_window_share() const;
+  uint64_t get_window_size() const;
   Duration scale_occupancy(Duration duration, uint64_t cost) const;
   bool is_window_full() const;
   void schedule_run();
 
-  std::shared_ptr<SharedState> shared_;
+  Instant interactive_request_time_ = Instant::min();
   // The cost of the Operations other than bulk ones, in periods of the window's timeout.
   uint64_t period_cost_ = 0;
   uint64_t previous_period_cost_ = 0;
@@ -81,7 +71,6 @@ class BulkScheduler final : private Runnable {
   IntrusiveList<Queue> waiting_queues_;
   std::deque<WindowEntry> window_;  // In the order of their starts.
   uint64_t window_cost_ = 0;
-  bool is_active_ = false;
 };
 
 }  // namespace caldera::nbd

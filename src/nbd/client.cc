@@ -8,11 +8,6 @@ namespace {
 
 constexpr uint32_t kMaxOptionReplyLength = 2 * kMaxStringLength;
 
-struct ExportInfo {
-  ExportDescriptor descriptor{};
-  std::string description;
-};
-
 Task<Result<ExportInfo>> negotiate(Stream& stream, std::string export_name, Option option,
                                    bool requests_liveness = false) {
   send_option(stream, option,
@@ -94,11 +89,10 @@ Task<Result<std::unique_ptr<Client>>> Client::open_export(std::unique_ptr<Stream
                                      std::move(info.description));
 }
 
-Task<Status> Client::query_export(Network& network, Uri uri, TlsStarter start_tls) {
+Task<Result<ExportInfo>> Client::query_export(Network& network, Uri uri, TlsStarter start_tls) {
   CO_ASSIGN_OR_RETURN(const auto stream,
                       co_await connect_to_uri(network, uri, std::move(start_tls)));
-  CO_RETURN_IF_ERROR(co_await negotiate(*stream, uri.export_name, Option::kInfo));
-  co_return Status();
+  co_return co_await negotiate(*stream, uri.export_name, Option::kInfo);
 }
 
 Client::Client(std::unique_ptr<Stream> stream, ExportDescriptor descriptor, std::string description)
@@ -113,9 +107,8 @@ Task<Result<Buffer>> Client::call(Command command, uint64_t offset, uint32_t len
   }
   const uint64_t cookie = explicit_cookie.value_or(next_cookie_++);
   Call call;
-  const bool has_reply_payload = command == Command::kRead || command == Command::kQueryVersion ||
-                                 is_identifier_request(command);
-  sent_requests_[cookie] = {&call, has_reply_payload ? length : 0, command};
+  const bool has_reply_payload = command == Command::kRead || is_identifier_request(command);
+  sent_requests_[cookie] = {&call, has_reply_payload ? length : 0};
   const ScopeExit forget_call([&] {
     if (!call.result) {
       sent_requests_[cookie].call = nullptr;
@@ -135,6 +128,8 @@ Task<Result<Buffer>> Client::call(Command command, uint64_t offset, uint32_t len
   }
   co_return std::move(*call.result);
 }
+
+Task<> Client::disconnect() { std::ignore = co_await call(Command::kDisconnect, 0, 0); }
 
 Client::Progress Client::get_progress() const {
   return {.has_unanswered_requests = !sent_requests_.empty(),
@@ -167,15 +162,25 @@ void Client::fail_calls(std::string message) {
   }
 }
 
-// A gateway answers version queries even while it can serve no read or write.
-void Client::record_progress(const SimpleReplyHeader& header) {
-  const auto request = sent_requests_.find(header.cookie.value());
-  if (header.error == 0 && request != sent_requests_.end() &&
-      request->second.command == Command::kQueryVersion) {
-    return;
+// `start` has the first bytes of a ChunkHeader. A returned error is that of the connection.
+Task<Status> Client::receive_chunk(SimpleReplyHeader start, Result<Buffer>& result) {
+  ChunkHeader header;
+  copy_bytes(get_record_bytes(start), get_writable_bytes(header));
+  CO_RETURN_IF_ERROR(
+      co_await stream_->read_exactly(get_writable_bytes(header).subspan(sizeof(start))));
+  // The payload starts with an error number or with the identifier of a context.
+  if (header.flags != kChunkDone || header.length <= sizeof(BigUint32) ||
+      header.length > kMaxPayloadSize) {
+    co_return make_error(ErrorCode::kCorrupt, "unexpected NBD chunk: flags={} length={}",
+                         header.flags.value(), header.length.value());
   }
-  is_retry_requested_ = header.error == std::to_underlying(ReplyError::kRetry);
-  reply_count_ += is_retry_requested_ ? 0 : 1;
+  const Buffer payload = Buffer::allocate(header.length);
+  CO_RETURN_IF_ERROR(co_await stream_->read_exactly(payload.get_bytes()));
+  result = payload.get_slice(sizeof(BigUint32), payload.size() - sizeof(BigUint32));
+  if (header.type != std::to_underlying(ChunkType::kBlockStatus)) {
+    result = make_reply_error(load_record<BigUint32>(payload.get_bytes()));
+  }
+  co_return Status();
 }
 
 Task<Status> Client::receive_replies() {
@@ -188,21 +193,27 @@ Task<Status> Client::receive_replies() {
     const auto header = load_record<SimpleReplyHeader>(input);
     stream_->consume_input(sizeof(header));
     const uint64_t cookie = header.cookie;
-    record_progress(header);
+    is_retry_requested_ = header.error == std::to_underlying(ReplyError::kRetry);
+    reply_count_ += is_retry_requested_ ? 0 : 1;
     if (header.magic == kSimpleReplyMagic && cookie == kHeartbeatCookie) {
       continue;
     }
-    if (header.magic != kSimpleReplyMagic || !sent_requests_.contains(cookie)) {
+    const bool is_chunk = header.magic == kChunkMagic;
+    if ((!is_chunk && header.magic != kSimpleReplyMagic) || !sent_requests_.contains(cookie)) {
       co_return make_error(ErrorCode::kCorrupt, "NBD reply with cookie={} matches no request",
                            cookie);
     }
-    Buffer data = Buffer::allocate(header.error == 0 ? sent_requests_[cookie].reply_length : 0);
-    if (!data.empty()) {
-      CO_RETURN_IF_ERROR(co_await stream_->read_exactly(data.get_bytes()));
+    Result<Buffer> result;
+    if (is_chunk) {
+      CO_RETURN_IF_ERROR(co_await receive_chunk(header, result));
+    } else if (header.error != 0) {
+      result = make_reply_error(header.error);
+    } else if (const uint32_t length = sent_requests_[cookie].reply_length; length > 0) {
+      result = Buffer::allocate(length);
+      CO_RETURN_IF_ERROR(co_await stream_->read_exactly(result->get_bytes()));
     }
     if (Call* call = sent_requests_[cookie].call) {
-      call->result =
-          header.error == 0 ? Result<Buffer>(std::move(data)) : make_reply_error(header.error);
+      call->result = std::move(result);
       call->finished.notify_all();
     }
     sent_requests_.erase(cookie);

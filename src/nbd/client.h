@@ -16,10 +16,14 @@ inline constexpr std::string_view kRefusedByPolicy = "ERR_POLICY";
 
 inline constexpr uint64_t kMinExplicitCookie = uint64_t{1} << 63;
 
+struct ExportInfo {
+  ExportDescriptor descriptor{};
+  std::string description;
+};
+
 // A connection to any NBD server, with any number of requests in flight. It does not reconnect.
 class Client {
  public:
-  // Successful replies to Command::kQueryVersion do not count as replies.
   struct Progress {
     bool has_unanswered_requests = false;
     bool is_retry_requested = false;  // The last reply was EAGAIN.
@@ -38,7 +42,7 @@ class Client {
                                                            bool requests_liveness = false);
 
   // Fails like connect(), but does not enter the transmission phase.
-  static Task<Status> query_export(Network& network, Uri uri, TlsStarter start_tls);
+  static Task<Result<ExportInfo>> query_export(Network& network, Uri uri, TlsStarter start_tls);
 
   Client(std::unique_ptr<Stream> stream, ExportDescriptor descriptor, std::string description);
 
@@ -47,12 +51,16 @@ class Client {
   uint64_t get_size() const { return descriptor_.size; }
   bool has_flag(uint16_t flag) const { return (descriptor_.flags & flag) != 0; }
 
-  // Sends a request, with `data` for a write, and returns the data of a read. Error replies become
-  // kPermissionDenied, kNoSpace, kInvalidArgument, kBusy or kIo. Once the connection has failed,
-  // the error is kUnavailable. An `explicit_cookie` must be unique, and at least
+  // Sends a request, with `data` for a write, and returns the data of a read, or the
+  // ExtentDescriptors of kBlockStatus, which is the only structured reply that it accepts. Error
+  // replies become kPermissionDenied, kNoSpace, kInvalidArgument, kBusy or kIo. Once the connection
+  // has failed, the error is kUnavailable. An `explicit_cookie` must be unique, and at least
   // kMinExplicitCookie.
   Task<Result<Buffer>> call(Command command, uint64_t offset, uint32_t length, Buffer data = {},
                             std::optional<uint64_t> explicit_cookie = {});
+
+  // Sends DISC, and resumes once the server has closed the connection.
+  Task<> disconnect();
 
   Progress get_progress() const;
   bool has_failed() const { return failure_.has_value(); }
@@ -72,11 +80,10 @@ class Client {
   struct SentRequest {
     Call* call;  // Null if the call was cancelled.
     uint32_t reply_length;
-    Command command;
   };
 
   void fail_calls(std::string message);
-  void record_progress(const SimpleReplyHeader& header);
+  Task<Status> receive_chunk(SimpleReplyHeader start, Result<Buffer>& result);
   Task<> run_receiver();
   Task<Status> receive_replies();  // Returns only an error.
 

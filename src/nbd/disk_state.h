@@ -75,7 +75,6 @@ class RequestStatistics {
 struct DiskState {
   uint64_t pending_write_bytes = 0;  // Of the modifications that the device has not ended.
   WaitQueue write_memory_released;
-  WaitQueue version_queries;  // Notified with each successful reply to a modification.
   RequestStatistics writes;
   RequestStatistics reads;
   RequestStatistics discards;

@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "base/scope_exit.h"
-#include "base/write_id.h"
 #include "nbd/client_negotiation.h"
 #include "nbd/operation.h"
 #include "runtime/backoff.h"
@@ -52,6 +51,17 @@ Task<Status> exchange_identifier(Client& client, Command command, uint64_t& id) 
   co_return Status();
 }
 
+Task<Status> select_allocation_context(Stream& stream, std::string export_name) {
+  CO_RETURN_IF_ERROR(co_await negotiate_option(stream, Option::kStructuredReply, {}));
+  std::string payload;
+  append_record(payload, BigUint32(export_name.size()));
+  payload += export_name;
+  append_record(payload, BigUint32(1));
+  append_record(payload, BigUint32(kAllocationContextName.size()));
+  payload += kAllocationContextName;
+  co_return co_await negotiate_option(stream, Option::kSetMetaContext, std::move(payload));
+}
+
 // A gateway commits each partial block separately from the whole blocks, so one part of such a
 // range can be applied although another gets ENOSPC.
 bool has_multiple_parts(uint64_t offset, uint32_t length) {
@@ -73,11 +83,12 @@ Result<Buffer> to_retry_result(Result<Buffer> result) {
 }  // namespace
 
 ReconnectingClient::ReconnectingClient(Network& network, Uri uri, TlsStarter start_tls,
-                                       ConnectTimeouts timeouts)
+                                       ConnectTimeouts timeouts, GuestOptions guest)
     : network_(network),
       uri_(std::move(uri)),
       start_tls_(uri_.uses_tls ? std::move(start_tls) : nullptr),
       reconnection_timeout_(timeouts.reconnection),
+      guest_(std::move(guest)),
       connect_deadline_(get_time() + timeouts.first_connection),
       open_timeout_(kMinOpenTimeout) {
   CALDERA_ASSERT(!uri_.uses_tls || start_tls_);
@@ -85,25 +96,26 @@ ReconnectingClient::ReconnectingClient(Network& network, Uri uri, TlsStarter sta
 }
 
 Task<Result<std::unique_ptr<ReconnectingClient>>> ReconnectingClient::connect(
-    Network& network, Uri uri, TlsStarter start_tls, ConnectTimeouts timeouts) {
-  std::unique_ptr<ReconnectingClient> client(
-      new ReconnectingClient(network, std::move(uri), std::move(start_tls), timeouts));
+    Network& network, Uri uri, TlsStarter start_tls, ConnectTimeouts timeouts, GuestOptions guest) {
+  std::unique_ptr<ReconnectingClient> client(new ReconnectingClient(
+      network, std::move(uri), std::move(start_tls), timeouts, std::move(guest)));
   CO_RETURN_IF_ERROR(co_await client->ensure_connection());
   client->descriptor_ = client->connection_->get_descriptor();
   co_return client;
 }
 
 Task<Result<Buffer>> ReconnectingClient::call(Command command, uint64_t offset, uint32_t length,
-                                              Buffer data, std::function<Task<>()> wait_for_space) {
+                                              Buffer data, std::function<Task<>()> wait_for_space,
+                                              std::optional<uint64_t> cookie) {
   Modification modification{.offset = offset, .end = offset + length};
-  std::optional<uint64_t> cookie;
+  const bool allocates_cookie = !cookie;
   const ScopeExit end_modification([&] {
-    if (cookie) {
+    if (cookie && allocates_cookie) {
       free_slots_.push_back(WriteId{.cookie = *cookie}.get_slot());
     }
     modification_ended_.notify_all();
   });
-  for (bool may_be_applied = false;;) {
+  for (bool may_be_applied = (cookie.value_or(0) & WriteId::kResendFlag) != 0;;) {
     if (is_modification(command) && !modification.is_linked()) {
       modification.base_version = base_version_;
       modifications_.push_back(modification);
@@ -126,6 +138,7 @@ Task<Result<Buffer>> ReconnectingClient::call(Command command, uint64_t offset, 
       may_be_applied = is_modification(command);
       continue;
     }
+    is_fenced_ |= is_modification(command) && has_error(*result, ErrorCode::kPermissionDenied);
     if (!wait_for_space || !has_error(*result, ErrorCode::kNoSpace)) {
       co_return may_be_applied ? to_retry_result(*std::move(result)) : *std::move(result);
     }
@@ -145,7 +158,7 @@ uint64_t ReconnectingClient::allocate_cookie() {
   }
   const uint64_t slot = free_slots_.back();
   free_slots_.pop_back();
-  return kMinExplicitCookie + ++last_sequence_ * WriteId::kSlotCount + slot;
+  return make_write_cookie(++last_sequence_, slot);
 }
 
 bool ReconnectingClient::overlaps_earlier_modification(const Modification& modification) const {
@@ -168,9 +181,42 @@ Task<> ReconnectingClient::maintain_connection() {
   }
 }
 
-void ReconnectingClient::replace_connection() {
-  if (connection_) {
-    close_connection("the connection was replaced");
+// A gateway of release 0.3.0 replies EINVAL to the commands of ownership.
+Task<Status> ReconnectingClient::identify_instance(Client& client, uint64_t instance_id) {
+  const Result<Buffer> reply = co_await client.call(Command::kIdentifyInstance, instance_id, 0);
+  if (has_error(reply, ErrorCode::kInvalidArgument)) {
+    is_fenced_ = client.get_description().ends_with(kDisplacedSuffix);
+  } else if (reply || has_error(reply, ErrorCode::kPermissionDenied)) {
+    is_fenced_ = !reply;
+  } else {
+    co_return std::unexpected(reply.error());
+  }
+  co_return Status();
+}
+
+Task<Status> ReconnectingClient::acquire_ownership(bool has_been_fenced) {
+  Result<Buffer> reply = co_await call(Command::kAcquireOwnership, has_been_fenced ? 1 : 0, 0);
+  if (has_error(reply, ErrorCode::kInvalidArgument)) {
+    reply = has_been_fenced ? make_error(ErrorCode::kPermissionDenied, "the guest is fenced")
+                            : Result<Buffer>();
+  }
+  is_fenced_ = has_error(reply, ErrorCode::kPermissionDenied);
+  CO_RETURN_IF_ERROR(std::move(reply));
+  co_return Status();
+}
+
+Task<Status> ReconnectingClient::release_ownership() {
+  const Result<Buffer> reply =
+      co_await call(Command::kReleaseOwnership, guest_.instance_id.value_or(0), 0);
+  const bool is_released = reply || has_error(reply, ErrorCode::kInvalidArgument) ||
+                           has_error(reply, ErrorCode::kPermissionDenied);
+  co_return is_released ? Status() : std::unexpected(reply.error());
+}
+
+Task<> ReconnectingClient::disconnect() {
+  if (const std::shared_ptr<Client> connection = connection_) {
+    request_sent_.notify_all();
+    co_await connection->disconnect();
   }
 }
 
@@ -180,6 +226,11 @@ Task<std::optional<Result<Buffer>>> ReconnectingClient::attempt_call(
   if (!connection_) {
     CO_RETURN_IF_ERROR(co_await ensure_connection());
   }
+  if ((is_modification(command) || command == Command::kAcquireOwnership) && guest_.has_closed &&
+      guest_.has_closed()) {
+    co_return make_error(ErrorCode::kIo, "the guest has closed its connection");
+  }
+  request_sent_.notify_all();
   const std::shared_ptr<Client> connection = connection_;
   Result<Buffer> result =
       co_await connection->call(command, offset, length, std::move(data), cookie);
@@ -239,16 +290,27 @@ Task<Result<std::unique_ptr<Client>>> ReconnectingClient::attempt_connection(Dur
 // All connections of a shared disk may write, and a proxy may still hold requests of the last one.
 Task<Result<std::unique_ptr<Client>>> ReconnectingClient::open_export(
     std::unique_ptr<Stream> stream) {
+  if (guest_.queries_allocation) {
+    CO_RETURN_IF_ERROR(co_await select_allocation_context(*stream, uri_.export_name));
+  }
   CO_ASSIGN_OR_RETURN(auto client, co_await Client::open_export(std::move(stream), uri_.export_name,
                                                                 /*requests_liveness=*/true));
+  if (guest_.instance_id) {
+    CO_RETURN_IF_ERROR(co_await identify_instance(*client, *guest_.instance_id));
+  }
   const uint16_t flags = client->get_descriptor().flags;
-  if ((flags & kExportCanMultiConn) == 0 || (flags & kExportReadOnly) != 0) {
+  if (guest_.queries_allocation || (flags & kExportCanMultiConn) == 0 ||
+      (flags & kExportReadOnly) != 0) {
     co_return client;
   }
+  CO_RETURN_IF_ERROR(co_await exchange_identifier(*client, Command::kFencePredecessor,
+                                                  guest_.sender.connection_id));
   CO_RETURN_IF_ERROR(
-      co_await exchange_identifier(*client, Command::kFencePredecessor, connection_id_));
-  CO_RETURN_IF_ERROR(co_await exchange_identifier(*client, Command::kRegisterSender, sender_id_));
-  uint64_t version = UINT64_MAX;
+      co_await exchange_identifier(*client, Command::kRegisterSender, guest_.sender.sender_id));
+  if (guest_.store_sender) {
+    guest_.store_sender(guest_.sender);
+  }
+  uint64_t version = guest_.get_min_base_version ? guest_.get_min_base_version() : UINT64_MAX;
   for (const Modification& modification : modifications_) {
     version = std::min(version, modification.base_version);
   }
@@ -261,13 +323,9 @@ Task<Result<std::unique_ptr<Client>>> ReconnectingClient::open_export(
 
 void ReconnectingClient::drop_connection(const Error& error) {
   log_warning("NBD connection lost, reconnecting", {{"server", uri_.address}, {"error", error}});
-  close_connection(error.message);
-}
-
-void ReconnectingClient::close_connection(const std::string& reason) {
-  last_error_ = reason;
+  last_error_ = error.message;
   connect_deadline_ = reconnection_timeout_ ? get_time() + *reconnection_timeout_ : Instant::max();
-  std::exchange(connection_, nullptr)->abort(reason);
+  std::exchange(connection_, nullptr)->abort(error.message);
 }
 
 // It counts intervals instead of reading the clock, so that a pause of this process is not silence.
@@ -277,6 +335,9 @@ Task<> ReconnectingClient::detect_silence() {
   Duration silence{};
   Instant reset_time;
   for (Client::Progress previous;;) {
+    if (!previous.has_unanswered_requests && !previous.is_retry_requested) {
+      co_await request_sent_.wait();  // An idle client sets no timer.
+    }
     co_await sleep_for(kProbeInterval);
     const Client::Progress current = connection_ ? connection_->get_progress() : Client::Progress();
     const bool is_silent = (current.has_unanswered_requests || current.is_retry_requested) &&

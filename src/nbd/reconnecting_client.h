@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/write_id.h"
 #include "nbd/client.h"
 #include "runtime/semaphore.h"
 
@@ -8,6 +9,30 @@ namespace caldera::nbd {
 struct ConnectTimeouts {
   Duration first_connection;
   std::optional<Duration> reconnection;  // Absent: unlimited.
+};
+
+// The server's identifiers for a client of a shared disk. Both are 0 before its first connection.
+struct SenderIds {
+  uint64_t sender_id = 0;  // See WriteId.
+  uint64_t connection_id = 0;
+};
+
+constexpr uint64_t make_write_cookie(uint64_t sequence, uint64_t slot) {
+  return kMinExplicitCookie + sequence * WriteId::kSlotCount + slot;
+}
+
+// For a client that acts on behalf of a relay's guest.
+struct GuestOptions {
+  std::optional<uint64_t> instance_id;  // Each connection sends it in Command::kIdentifyInstance.
+  // Once it returns true, a modification or an acquisition fails with kIo instead of being sent.
+  std::function<bool()> has_closed;
+  bool queries_allocation = false;  // The client then supports only Command::kBlockStatus.
+
+  // For a client of a shared disk that continues the modifications of an earlier process.
+  SenderIds sender;
+  std::function<void(SenderIds)> store_sender;  // Called before a connection sends a modification.
+  // Covers the modifications that call() has not been given yet. See get_base_version().
+  std::function<uint64_t()> get_min_base_version;
 };
 
 // An NBD client that replaces a connection that has failed or fallen silent, and resends the
@@ -21,36 +46,42 @@ class ReconnectingClient {
   // the timeout, after which the error is kUnavailable.
   static Task<Result<std::unique_ptr<ReconnectingClient>>> connect(Network& network, Uri uri,
                                                                    TlsStarter start_tls,
-                                                                   ConnectTimeouts timeouts);
+                                                                   ConnectTimeouts timeouts,
+                                                                   GuestOptions guest = {});
 
   // These describe the export as it was at the first connection.
   uint64_t get_size() const { return descriptor_.size; }
   bool has_flag(uint16_t flag) const { return (descriptor_.flags & flag) != 0; }
 
+  // As of the last connection, acquisition or refused modification.
+  bool is_fenced() const { return is_fenced_; }
+
   // As of the last connection.
-  bool is_displaced() const { return description_.ends_with(kDisplacedSuffix); }
-  bool has_successor() const { return description_.ends_with(kSuccessorSuffix); }
-  bool is_writer_with_successor() const { return description_.ends_with(kWriterSuccessorSuffix); }
+  bool has_multiple_guests() const { return description_.ends_with(kMultipleGuestsSuffix); }
+
+  // Precedes every modification that has not been sent yet.
+  uint64_t get_base_version() const { return base_version_; }
 
   // Like Client::call(). If it has to reconnect, it can also fail like connect(). If an earlier
   // attempt may have applied a modification, kPermissionDenied becomes kIo. If `wait_for_space` is
   // set, it is awaited after each kNoSpace, and the request is then repeated with the same WriteId.
+  // A caller assigns the `cookie` of all of its modifications, or of none.
   Task<Result<Buffer>> call(Command command, uint64_t offset, uint32_t length, Buffer data = {},
-                            std::function<Task<>()> wait_for_space = {});
+                            std::function<Task<>()> wait_for_space = {},
+                            std::optional<uint64_t> cookie = {});
 
-  // Like call(), but returns nullopt if the connection fails before the reply.
-  Task<std::optional<Result<Buffer>>> attempt_call(Command command, uint64_t offset,
-                                                   uint32_t length, Buffer data = {},
-                                                   std::optional<uint64_t> cookie = {});
+  // Waits until the guest's instance owns the disk. Fails with kPermissionDenied if it is fenced.
+  // `has_been_fenced` decides for a gateway that does not store the fences of instances.
+  Task<Status> acquire_ownership(bool has_been_fenced);
 
-  // Reconnects if there is no connection. Fails like connect().
-  Task<Status> ensure_connection();
+  // Succeeds once the instance is durably neither the owner nor a waiter.
+  Task<Status> release_ownership();
+
+  // Sends DISC if there is a connection, and waits until that has ended. No call may follow.
+  Task<> disconnect();
 
   // Replaces each failed connection without waiting for a request, until that fails.
   Task<> maintain_connection();
-
-  // Makes the unanswered and later requests use a new connection.
-  void replace_connection();
 
  private:
   struct Modification : ListHook {
@@ -59,27 +90,34 @@ class ReconnectingClient {
     uint64_t base_version = 0;  // A value of `base_version_` from before any attempt was applied.
   };
 
-  ReconnectingClient(Network& network, Uri uri, TlsStarter start_tls, ConnectTimeouts timeouts);
+  ReconnectingClient(Network& network, Uri uri, TlsStarter start_tls, ConnectTimeouts timeouts,
+                     GuestOptions guest);
 
+  // Like call(), but returns nullopt if the connection fails before the reply.
+  Task<std::optional<Result<Buffer>>> attempt_call(Command command, uint64_t offset,
+                                                   uint32_t length, Buffer data,
+                                                   std::optional<uint64_t> cookie);
+  // Reconnects if there is no connection. Fails like connect().
+  Task<Status> ensure_connection();
+  Task<Status> identify_instance(Client& client, uint64_t instance_id);
   uint64_t allocate_cookie();
   bool overlaps_earlier_modification(const Modification& modification) const;
   Task<Result<std::unique_ptr<Client>>> attempt_connection(Duration retry_delay);
   Task<Result<std::unique_ptr<Client>>> open_export(std::unique_ptr<Stream> stream);
   void drop_connection(const Error& error);
-  void close_connection(const std::string& reason);
   Task<> detect_silence();
 
   Network& network_;
   Uri uri_;
   TlsStarter start_tls_;
   std::optional<Duration> reconnection_timeout_;
+  GuestOptions guest_;
+  bool is_fenced_ = false;
   ExportDescriptor descriptor_{};
   std::string description_;
-  uint64_t connection_id_ = 0;          // The server's, for the last connection to a shared disk.
-  std::shared_ptr<Client> connection_;  // Null while disconnected.
+  std::shared_ptr<Client> connection_;         // Null while disconnected.
   IntrusiveList<Modification> modifications_;  // The unanswered ones, oldest first.
   WaitQueue modification_ended_;
-  uint64_t sender_id_ = 0;     // See WriteId.
   uint64_t base_version_ = 0;  // The last reply to Command::kExchangeBaseVersion.
   uint64_t last_sequence_ = 0;
   uint64_t slot_count_ = 0;
@@ -90,6 +128,7 @@ class ReconnectingClient {
   size_t address_index_ = 0;  // Advances when a server is silent, or fails a handshake.
   Duration open_timeout_;
   std::string last_error_;
+  WaitQueue request_sent_;
   TaskScope detector_;
 };
 

@@ -44,23 +44,20 @@ void ReplyWriter::send_status(Command command, uint64_t cookie, ReplyError error
   record_queued_reply();
 }
 
-void ReplyWriter::send_version(uint64_t cookie, const VersionReply& reply) {
-  send_records(SimpleReplyHeader{.error = 0, .cookie = cookie}, reply);
-  record_queued_reply();
-}
-
 void ReplyWriter::send_connection_id(uint64_t cookie, uint64_t connection_id) {
   send_records(SimpleReplyHeader{.error = 0, .cookie = cookie}, BigUint64(connection_id));
   record_queued_reply();
 }
 
-void ReplyWriter::send_reply_prefix() {
-  if (prefix_size_ == 0) {
-    const BigUint32 magic = uses_structured_replies_ ? kChunkMagic : kSimpleReplyMagic;
-    prefix_size_ = 1;
-    copy_bytes(get_record_bytes(magic).first(prefix_size_), stream_.append_output(prefix_size_));
-    stream_.flush();
+bool ReplyWriter::send_reply_prefix() {
+  if (prefix_size_ != 0) {
+    return false;
   }
+  const BigUint32 magic = uses_structured_replies_ ? kChunkMagic : kSimpleReplyMagic;
+  prefix_size_ = 1;
+  copy_bytes(get_record_bytes(magic).first(prefix_size_), stream_.append_output(prefix_size_));
+  stream_.flush();
+  return true;
 }
 
 void ReplyWriter::send_read_header(const Request& request, uint32_t start, uint32_t end) {

@@ -22,15 +22,12 @@ class ReplyWriter {
   // Sends a reply without a payload.
   void send_status(Command command, uint64_t cookie, ReplyError error);
 
-  // Sends the reply to Command::kQueryVersion. Structured replies must not be in use.
-  void send_version(uint64_t cookie, const VersionReply& reply);
-
   // The same for a command for which is_identifier_request() holds.
   void send_connection_id(uint64_t cookie, uint64_t connection_id);
 
-  // Sends the first byte of the next reply in advance, unless it is already sent. With structured
-  // replies, that reply is then structured for any command.
-  void send_reply_prefix();
+  // Sends the first byte of the next reply in advance, or returns false if it is already sent. With
+  // structured replies, that reply is then structured for any command.
+  bool send_reply_prefix();
 
   // Sends the part of a successful read's reply that precedes its bytes from `start` to `end`. A
   // simple reply has only one such part.

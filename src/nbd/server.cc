@@ -25,7 +25,7 @@ Task<Result<std::unique_ptr<BlockDevice>>> open_export(const Handshake& handshak
     CO_RETURN_IF_ERROR(co_await device->open_dirty_bitmap(*bitmap));
   }
   if (handshake.pending_option != Option::kInfo) {
-    CO_RETURN_IF_ERROR(co_await device->begin_transmission());
+    CO_RETURN_IF_ERROR(co_await device->begin_transmission(handshake.is_liveness_requested));
   }
   co_return device;
 }

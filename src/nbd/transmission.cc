@@ -10,10 +10,11 @@ namespace {
 
 // A connection starts no further read while it holds this many bytes for earlier ones.
 constexpr uint64_t kReadWindowSize = 8 * kMiB;
-constexpr size_t kMaxReadOperationCount = 128;
+constexpr size_t kMaxReadOperationCount = 1024;
 constexpr Duration kHeartbeatInterval = 1s;
-constexpr Duration kVersionQueryTimeout = 3s;
 constexpr Backoff kAcknowledgementBackoff{1ms, 20ms};
+// The parser stops while this many bytes wait for the ownership lock.
+constexpr uint64_t kMaxWaitingModificationBytes = kMiB;
 
 ReplyError to_reply_error(ErrorCode code) {
   switch (code) {
@@ -25,6 +26,10 @@ ReplyError to_reply_error(ErrorCode code) {
     default:
       return ReplyError::kIo;
   }
+}
+
+ReplyError to_extension_error(ErrorCode code) {
+  return code == ErrorCode::kUnsupported ? ReplyError::kInvalid : to_reply_error(code);
 }
 
 bool requires_reconnection(ErrorCode code) {
@@ -49,6 +54,8 @@ Result<uint64_t> execute_identifier_request(BlockDevice& device, const RequestHe
       return device.fence_predecessor(header.offset);
     case Command::kRegisterSender:
       return device.register_sender(header.offset);
+    case Command::kRefreshSize:
+      return device.refresh_size();
     default:
       return device.exchange_base_version(header.offset);
   }
@@ -83,40 +90,13 @@ Task<Status> Transmission::serve_requests() {
   while (!outcome_) {
     co_await outcome_set_.wait();
   }
+  report_close();
   co_return *outcome_;
-}
-
-void Transmission::pause_input() {
-  is_paused_ = true;
-  expire_version_query();
-}
-
-void Transmission::resume_input() {
-  is_paused_ = false;
-  state_changed_.notify_all();
-}
-
-bool Transmission::is_quiescent() const {
-  return is_paused_ && !outcome_ && !is_parsing_request_ && requests_->get_request_count() == 0 &&
-         version_query_.empty() && stream_.get_queued_bytes() == 0;
-}
-
-Task<> Transmission::wait_until_quiescent() {
-  while (is_paused_ && !outcome_ && !is_quiescent()) {
-    if (stream_.get_queued_bytes() > 0) {
-      co_await stream_.wait_writable(0);
-      co_await yield_to_loop();
-    } else {
-      co_await state_changed_.wait();
-    }
-  }
 }
 
 Task<Status> Transmission::receive_requests() {
   while (!outcome_) {
-    if (std::exchange(is_parsing_request_, false) && is_paused_) {
-      state_changed_.notify_all();
-    }
+    is_parsing_request_ = false;
     if (!may_receive_request()) {
       start_hangup_checks();
       co_await state_changed_.wait();
@@ -134,19 +114,18 @@ Task<Status> Transmission::receive_requests() {
     const Command command = header.get_command();
     if (command == Command::kDisconnect) {
       is_disconnecting_ = true;
-      device_.record_disconnect();
       co_return co_await finish_requests();
     }
-    if (command == Command::kQueryVersion && header.length == sizeof(VersionReply) &&
-        !extensions_.has_structured_replies) {
-      expire_version_query();
-      co_await version_query_.join();
-      version_query_deadline_ = get_time() + kVersionQueryTimeout;
-      version_query_.spawn(answer_version_query(header));
+    if ((command == Command::kIdentifyInstance || command == Command::kReleaseOwnership) &&
+        header.length == 0) {
+      CO_RETURN_IF_ERROR(co_await answer_instance_request(header));
       continue;
     }
-    if (command == Command::kClaim && header.length == 0) {
-      CO_RETURN_IF_ERROR(co_await answer_claim(header));
+    if (command == Command::kAcquireOwnership && header.length == 0) {
+      const bool was_fenced = header.offset != 0;
+      info_.is_read_only || (was_fenced && !info_.has_durable_fences)
+          ? send_status(header, ReplyError::kPermission)
+          : enqueue_for_ownership(requests_->add_request(header, ReplyError::kNone), {});
       continue;
     }
     if (is_identifier_request(command) && header.length == sizeof(BigUint64) &&
@@ -157,13 +136,11 @@ Task<Status> Transmission::receive_requests() {
 
     const ReplyError error = validate_request(header, info_, extensions_);
     const bool is_valid = error == ReplyError::kNone;
-    device_.record_request(requests_->get_request_count() + (is_modification(command) ? 0 : 1),
-                           is_valid && command != Command::kFlush);
     const bool has_payload = command == Command::kWrite || (command == Command::kRead && is_valid);
     const uint32_t payload_size = has_payload ? header.length.value() : 0;
     if (command != Command::kFlush) {
       if (const Duration delay = device_.admit_request(payload_size); delay > Duration::zero()) {
-        co_await wait_for_admission(payload_size, delay);
+        co_await stop_parser_during(device_.wait_for_admission(payload_size, delay));
       }
     }
     if (command == Command::kFlush || (!is_valid && payload_size == 0)) {
@@ -175,9 +152,6 @@ Task<Status> Transmission::receive_requests() {
       waiting_reads_.push_back(request);
       start_reads();
       continue;
-    }
-    if (is_valid) {
-      device_.record_modification_request();
     }
     for (uint32_t remaining_length = header.length; remaining_length > 0;) {
       if (!requests_->admits_modification()) {
@@ -195,19 +169,23 @@ Task<Status> Transmission::receive_requests() {
               co_await receive_payload(data.get_bytes().subspan(byte_count), length));
         }
       }
-      if (const LivenessCheck check = device_.get_liveness_check();
-          is_valid && check != LivenessCheck::kNone) {
-        CO_RETURN_IF_ERROR(co_await verify_client_liveness(check));
+      if (!is_valid || (waiting_modifications_.empty() && !device_.must_acquire_ownership())) {
+        start_modification(request, std::move(data));
+        continue;
       }
-      start_modification(request, std::move(data));
+      enqueue_for_ownership(request, std::move(data));
+      if (remaining_length > 0 || waiting_modification_bytes_ >= kMaxWaitingModificationBytes) {
+        co_await stop_parser_during(acquisition_.join());
+      }
     }
   }
   co_return *outcome_;
 }
 
 bool Transmission::may_receive_request() const {
-  return !is_paused_ && requests_->get_request_count() + replies_.get_backlog_reply_count() <
-                            limits_.max_in_flight_requests;
+  return !is_checking_liveness_ &&
+         requests_->get_request_count() + replies_.get_backlog_reply_count() <
+             limits_.max_in_flight_requests;
 }
 
 Task<Status> Transmission::receive_payload(MutableByteSpan missing_bytes, size_t allocated_size) {
@@ -233,38 +211,12 @@ Task<Status> Transmission::receive_payload(MutableByteSpan missing_bytes, size_t
   co_return Status();
 }
 
-Task<> Transmission::answer_version_query(RequestHeader header) {
-  while (true) {
-    co_await wait_for_streamed_read();
-    const Result<VersionReply> reply = device_.query_version();
-    if (!reply) {
-      if (Status status = send_extension_error(header, reply.error()); !status) {
-        end_connection(std::move(status));
-      }
-      break;
-    }
-    if (header.offset == kUnstableVersion || is_paused_ || get_time() >= version_query_deadline_ ||
-        (reply->version != kUnstableVersion && reply->version != header.offset)) {
-      replies_.send_version(header.cookie, *reply);
-      break;
-    }
-    co_await info_.disk->version_queries.wait_until(version_query_deadline_);
-  }
-  state_changed_.notify_all();
-}
-
-void Transmission::expire_version_query() {
-  version_query_deadline_ = Instant();
-  if (!version_query_.empty()) {
-    info_.disk->version_queries.notify_all();
-  }
-}
-
-Task<Status> Transmission::answer_claim(RequestHeader header) {
-  constexpr uint64_t kMaxAgeMicroseconds = std::chrono::years(10) / 1us;
+Task<Status> Transmission::answer_instance_request(RequestHeader header) {
   start_hangup_checks();
-  const Status status = co_await device_.claim_disk(
-      std::chrono::microseconds(std::min(header.offset.value(), kMaxAgeMicroseconds)));
+  Task<Status> request = header.get_command() == Command::kIdentifyInstance
+                             ? device_.identify_instance(header.offset)
+                             : device_.release_ownership(header.offset);
+  const Status status = co_await request;
   if (!status) {
     co_return send_extension_error(header, status.error());
   }
@@ -286,23 +238,17 @@ Status Transmission::send_extension_error(const RequestHeader& header, const Err
   if (requires_reconnection(error.code)) {
     return std::unexpected(error);
   }
-  if (error.code == ErrorCode::kBusy) {
-    send_status(header, ReplyError::kRetry);
-  } else if (error.code == ErrorCode::kUnsupported) {
-    send_status(header, ReplyError::kInvalid);
-  } else {
-    send_status(header, to_reply_error(error.code));
-  }
+  send_status(header, to_extension_error(error.code));
   return {};
 }
 
-Task<> Transmission::wait_for_admission(uint32_t payload_size, Duration delay) {
+Task<> Transmission::stop_parser_during(Task<> task) {
   start_hangup_checks();
   TaskScope heartbeats;
   if (extensions_.has_liveness_reports) {
     heartbeats.spawn(send_heartbeats());
   }
-  co_await device_.wait_for_admission(payload_size, delay);
+  co_await task;
 }
 
 Task<> Transmission::send_heartbeats() {
@@ -326,27 +272,6 @@ Task<> Transmission::wait_for_streamed_read() {
   }
 }
 
-Task<Status> Transmission::verify_client_liveness(LivenessCheck check) {
-  if (check == LivenessCheck::kReconnection) {
-    co_return make_error(ErrorCode::kUnavailable,
-                         "the connection's first write may have been delayed");
-  }
-  start_hangup_checks();
-  co_await wait_for_streamed_read();
-  replies_.send_reply_prefix();
-  const Instant deadline = get_time() + limits_.stall_timeout;
-  for (size_t poll_count = 1; stream_.get_queued_bytes() > 0 || !stream_.is_output_acknowledged();
-       ++poll_count) {
-    if (get_time() >= deadline) {
-      co_return make_error(ErrorCode::kTimeout,
-                           "the host of the NBD client acknowledged no byte for {} s",
-                           limits_.stall_timeout / 1s);
-    }
-    co_await sleep_for(kAcknowledgementBackoff.get_delay(poll_count));
-  }
-  co_return Status();
-}
-
 void Transmission::send_status(const RequestHeader& header, ReplyError error) {
   if (streamed_read_ == nullptr) {
     replies_.send_status(header.get_command(), header.cookie, error);
@@ -367,14 +292,88 @@ void Transmission::start_modification(Request& request, Buffer data) {
   }
 }
 
+void Transmission::enqueue_for_ownership(Request& request, Buffer data) {
+  waiting_modification_bytes_ += std::max<uint64_t>(data.size(), kPreferredBlockSize);
+  waiting_modifications_.push_back({&request, std::move(data)});
+  if (acquisition_.empty()) {
+    acquisition_.spawn(acquire_ownership());
+  }
+}
+
+Task<> Transmission::acquire_ownership() {
+  // The parser first reads what has arrived. A close without DISC after it drops the modifications.
+  co_await yield_to_ready_tasks();
+  if (!is_parsing_request_ && may_receive_request() && stream_.is_closed_by_peer()) {
+    end_connection(make_error(ErrorCode::kUnavailable, "the peer closed the connection"));
+  }
+  while (!outcome_ && !waiting_modifications_.empty()) {
+    // A later one may have been issued after another client began to wait, and must fence it.
+    const auto covered_count = std::ssize(waiting_modifications_);
+    const Status status = co_await device_.acquire_ownership(
+        std::bind_front(&Transmission::check_client_liveness, this));
+    if (!status && requires_reconnection(status.error().code)) {
+      end_connection(status);
+    }
+    const auto first = waiting_modifications_.begin();
+    const auto last = status && device_.must_acquire_ownership() ? first + covered_count
+                                                                 : waiting_modifications_.end();
+    for (auto& [request, data] : std::ranges::subrange(first, last)) {
+      waiting_modification_bytes_ -= std::max<uint64_t>(data.size(), kPreferredBlockSize);
+      if (is_modification(request->command)) {
+        start_modification(*request, std::move(data));
+      } else {
+        request->error = status ? ReplyError::kNone : to_extension_error(status.error().code);
+        send_reply_if_finished(*request);
+      }
+    }
+    waiting_modifications_.erase(first, last);
+  }
+}
+
+// NBD has no request from a server. But a host acknowledges no byte for a closed socket.
+Task<Status> Transmission::check_client_liveness() {
+  is_checking_liveness_ = true;  // Replies to further reads would keep the output unacknowledged.
+  start_hangup_checks();
+  co_await wait_for_streamed_read();
+  if (!replies_.send_reply_prefix()) {
+    co_return make_error(ErrorCode::kUnavailable, "the first byte of the reply is already sent");
+  }
+  for (size_t poll_count = 1; stream_.get_queued_bytes() > 0 || !stream_.is_output_acknowledged();
+       ++poll_count) {
+    if (stream_.is_closed_by_peer()) {
+      co_return make_error(ErrorCode::kUnavailable, "the peer closed the connection");
+    }
+    co_await sleep_for(kAcknowledgementBackoff.get_delay(poll_count));
+  }
+  is_checking_liveness_ = false;
+  state_changed_.notify_all();
+  co_return Status();
+}
+
+void Transmission::report_close() {
+  if (std::exchange(is_close_reported_, true)) {
+    return;
+  }
+  if (is_disconnecting_) {
+    device_.record_disconnect();
+  } else if (stream_.is_closed_by_peer()) {
+    device_.record_hangup();
+  }
+}
+
 Task<Status> Transmission::finish_requests() {
   start_hangup_checks();
-  expire_version_query();
-  co_await version_query_.join();
   while (requests_->get_request_count() > 0) {
     co_await state_changed_.wait();
   }
   hangup_checker_.cancel_all();
+  report_close();
+  // A client that awaits the close then finds the lock free.
+  TaskScope release;
+  release.spawn(device_.wait_for_release());
+  if (!release.empty()) {
+    co_await release.wait_for_next(get_time() + kCloseTimeout);
+  }
   co_await stream_.wait_writable(0);
   co_await stream_.close_gracefully(kCloseTimeout);
   co_return Status();
@@ -488,10 +487,6 @@ void Transmission::send_reply(Request& request) {
       replies_.send_read_header(request, streamed_length_, request.length);
     }
     replies_.send_slices(request);
-  }
-  if (request.error == ReplyError::kNone && is_modification(request.command)) {
-    device_.record_acknowledgement(request.start_time);
-    info_.disk->version_queries.notify_all();
   }
   requests_->record_reply(request);
   requests_->remove_request(request);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "nbd/reply_writer.h"
 #include "nbd/server.h"
@@ -13,7 +14,8 @@ namespace caldera::nbd {
 // reply, so replies may be reordered.
 //
 // A modification without memory stops the parser. A read without memory waits in a queue, which
-// later modifications overtake.
+// later modifications overtake. Modifications that wait for the ownership lock have their own
+// queue.
 class Transmission {
  public:
   // `stream` and `device` must outlive this object.
@@ -23,39 +25,34 @@ class Transmission {
   // Returns when the connection must be closed.
   Task<Status> serve_requests();
 
-  // Stops the parser before the next request, until resume_input().
-  void pause_input();
-  void resume_input();
-
   // Makes serve_requests() return `outcome`, unless it has one.
   void end_connection(Status outcome);
 
-  // Whether the input is paused, and the replies to all parsed requests are sent. Another
-  // Transmission may then continue on the same stream.
-  bool is_quiescent() const;
-
-  // Resumes when is_quiescent(), the input is not paused, or the connection has ended.
-  Task<> wait_until_quiescent();
-
  private:
+  struct WaitingModification {
+    Request* request;
+    Buffer data;  // Of its next slice.
+  };
+
   Task<Status> receive_requests();
   bool may_receive_request() const;
   Task<Status> receive_payload(MutableByteSpan missing_bytes, size_t allocated_size);
-  Task<> answer_version_query(RequestHeader header);
-  // Makes an open version query answer without a further change of the version.
-  void expire_version_query();
-  Task<Status> answer_claim(RequestHeader header);
+  Task<Status> answer_instance_request(RequestHeader header);
   Task<Status> answer_identifier_request(RequestHeader header);
   // Fails instead if `error` requires a reconnection.
   Status send_extension_error(const RequestHeader& header, const Error& error);
-  Task<Status> verify_client_liveness(LivenessCheck check);
-  Task<> wait_for_admission(uint32_t payload_size, Duration delay);
+  // Awaits `task`, with the heartbeats and hangup checks that replace reading the input.
+  Task<> stop_parser_during(Task<> task);
   Task<> send_heartbeats();
   ReplyError get_flush_result() const;
   Task<> wait_for_streamed_read();
   void send_status(const RequestHeader& header, ReplyError error);
   void start_modification(Request& request, Buffer data);
+  void enqueue_for_ownership(Request& request, Buffer data);
+  Task<> acquire_ownership();
+  Task<Status> check_client_liveness();
   Task<Status> finish_requests();
+  void report_close();
 
   void start_reads();
   bool admits_read(const Request& request) const;
@@ -82,11 +79,13 @@ class Transmission {
   const DeviceInfo& info_;
   std::unique_ptr<RequestTable> requests_;
   Extensions extensions_;
-  bool is_paused_ = false;
   bool is_parsing_request_ = false;
   bool is_receiving_payload_ = false;
+  bool is_checking_liveness_ = false;
   bool is_disconnecting_ = false;
-  Instant version_query_deadline_;
+  bool is_close_reported_ = false;
+  std::vector<WaitingModification> waiting_modifications_;
+  uint64_t waiting_modification_bytes_ = 0;
   IntrusiveList<Request> waiting_reads_;  // Only the first may have started.
   // A read whose reply is partly sent. The finished requests wait for it.
   Request* streamed_read_ = nullptr;
@@ -101,7 +100,7 @@ class Transmission {
   LazyTimer stall_timer_{[this] { handle_stall_timeout(); }};
   BulkScheduler::Queue bulk_queue_{device_};
   TaskScope block_status_tasks_;
-  TaskScope version_query_;
+  TaskScope acquisition_;
   TaskScope hangup_checker_;
 };
 

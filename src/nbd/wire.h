@@ -24,11 +24,9 @@ inline constexpr uint32_t kMaxStringLength = 4096;
 
 // Ends the description of an export that a gateway will not let write.
 inline constexpr const char* kDisplacedSuffix = " (displaced)";
-// Ends the description of an export that may write, while a relay's guest with a later URI is
-// connected and has not written, as the destination of a migration is.
-inline constexpr const char* kSuccessorSuffix = " (has a successor)";
-// Replaces kSuccessorSuffix for the client that is the writer.
-inline constexpr const char* kWriterSuccessorSuffix = " (writer) (has a successor)";
+// Ends the description while relays have identified several guests that may write, as in a
+// migration.
+inline constexpr const char* kMultipleGuestsSuffix = " (has several guests)";
 
 // Handshake phase.
 
@@ -135,12 +133,7 @@ enum class Command : uint16_t {
   kTrim = 4,
   kWriteZeroes = 6,
   kBlockStatus = 7,
-  // An extension for BlockDevice::claim_disk(). The offset is `request_age` in microseconds.
-  kClaim = 0x4343,
-  // An extension for BlockDevice::query_version(). The simple reply's payload is a VersionReply.
-  // Unless the offset is kUnstableVersion, the reply waits for a stable version that differs from
-  // it.
-  kQueryVersion = 0x4344,
+  // Relays of release 0.3.0 send 0x4343 and 0x4344, and must get EINVAL.
   // An extension for BlockDevice::fence_predecessor(). The offset is `predecessor_id`, and the
   // simple reply's payload is a BigUint64.
   kFencePredecessor = 0x4345,
@@ -150,13 +143,17 @@ enum class Command : uint16_t {
   // An extension for BlockDevice::exchange_base_version(). The offset is `base_version`, and the
   // simple reply's payload is a BigUint64.
   kExchangeBaseVersion = 0x4347,
+  // The extensions for the ownership lock, with length 0. The offset of the first two is the
+  // identifier of an instance. See "Writers" in docs/nbd.md.
+  kIdentifyInstance = 0x4348,
+  kReleaseOwnership = 0x4349,
+  kAcquireOwnership = 0x434a,
+  // An extension for BlockDevice::refresh_size(). The simple reply's payload is a BigUint64.
+  kRefreshSize = 0x434f,
 };
 
 // The cookie of a reply that answers no request. See Extensions::has_liveness_reports.
 inline constexpr uint64_t kHeartbeatCookie = 0;
-
-// The result of Command::kQueryVersion while a modification is in progress.
-inline constexpr uint64_t kUnstableVersion = UINT64_MAX;
 
 constexpr bool is_modification(Command command) {
   return command == Command::kWrite || command == Command::kTrim ||
@@ -166,7 +163,7 @@ constexpr bool is_modification(Command command) {
 // Whether the offset of `command` is a number, and the payload of its reply is a BigUint64.
 constexpr bool is_identifier_request(Command command) {
   return command == Command::kFencePredecessor || command == Command::kRegisterSender ||
-         command == Command::kExchangeBaseVersion;
+         command == Command::kExchangeBaseVersion || command == Command::kRefreshSize;
 }
 
 // Flags of a RequestHeader.
@@ -216,14 +213,6 @@ struct SimpleReplyHeader {
   BigUint32 magic = kSimpleReplyMagic;
   BigUint32 error;
   BigUint64 cookie;
-};
-
-struct VersionReply {
-  BigUint64 version;
-  BigUint64 write_age_us;  // A lower bound for the time since the last modification arrived.
-  // 1 if this gateway has received no modification, and a shard leader of release 0.2.0 has not
-  // dated the earlier ones. `write_age_us` then counts from the open of the volume.
-  BigUint64 is_write_age_unknown;
 };
 
 // Starts each chunk of a structured reply.

@@ -23,7 +23,7 @@ ClientId ClientKey::add_tag(ClientId client) const {
 }
 
 Result<ClientId> ClientKey::verify_tag(ClientId number) const {
-  const ClientId client(static_cast<uint32_t>(number.value));
+  const ClientId client = get_client_number(number);
   // A tag that is not required stays valid, because a metadata recovery may have lost the key.
   if (const ClientId expected = add_tag(client); expected != client && expected != number) {
     return make_error(ErrorCode::kPermissionDenied,

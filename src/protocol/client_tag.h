@@ -7,6 +7,11 @@
 
 namespace caldera {
 
+// Returns `number` without its tag, as listings and commands name the client.
+constexpr ClientId get_client_number(ClientId number) {
+  return ClientId(static_cast<uint32_t>(number.value));
+}
+
 struct ClientKey {
   std::string bytes;      // Empty if no client has a tag.
   ClientId first_tagged;  // The lower clients attached before there was a key.

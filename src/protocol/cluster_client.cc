@@ -76,8 +76,7 @@ Task<> ClusterClient::send_service_heartbeats(
     std::function<std::vector<NodeId>()> list_unreachable_nodes) {
   *request.mutable_version() = get_node_version();
   while (true) {
-    // A leader of release 0.2.0 would log the field as a part of the registration.
-    if (list_unreachable_nodes && format_version_ >= kFormatVersion3) {
+    if (list_unreachable_nodes) {
       request.clear_unreachable_nodes();
       for (const NodeId node : list_unreachable_nodes()) {
         request.add_unreachable_nodes(node.value);
@@ -111,8 +110,7 @@ Task<Result<GroupClient*>> ClusterClient::find_shard(ShardId shard, Instant dead
   if (!shards_.contains(shard)) {
     CO_RETURN_IF_ERROR(co_await refresh_view(deadline));
   }
-  // Old or blank metadata disks may lack the shard. A leader of release 0.2.0 reveals blank disks
-  // only by a view without storage nodes.
+  // Old or blank metadata disks may lack the shard.
   const auto is_uncertain = [this] {
     return options_.tracks_storage_nodes && (is_view_unconfirmed_ || storage_nodes_.empty());
   };

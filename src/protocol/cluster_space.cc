@@ -85,10 +85,13 @@ ClusterSpace HostSpaces::measure_space(size_t failure_count) const {
                    compute_provisional_limit(std::move(preferred_bytes), provisional_count))};
 }
 
-uint64_t HostSpaces::compute_balanced_capacity() const {
+uint64_t HostSpaces::compute_balanced_capacity(size_t failure_count) const {
   std::vector<uint64_t> total_bytes;
   for (const auto& [id, host] : hosts_) {
     total_bytes.push_back(host.get_total_bytes());
+  }
+  for (; failure_count > 0 && !total_bytes.empty(); --failure_count) {
+    total_bytes.erase(std::ranges::max_element(total_bytes));
   }
   return compute_stripe_capacity(std::move(total_bytes));
 }
@@ -120,6 +123,45 @@ ClusterSpace measure_cluster_space(const HashMap<NodeId, StorageNode>& nodes) {
     }
   }
   return hosts.get_host_count() < kFragmentCount ? ClusterSpace() : hosts.measure_space();
+}
+
+void NominalCapacityBuilder::add_node(const proto::StorageNodeInfo& info) {
+  if (info.state() == proto::NODE_STATE_ACTIVE) {
+    disks_.emplace_back(get_host_domain(NodeId(info.id()), info), info.space().capacity_bytes());
+  }
+}
+
+// A node that has been down since the metadata nodes started counts with the mean size.
+NominalCapacity NominalCapacityBuilder::build() const {
+  uint64_t known_bytes = 0;
+  size_t known_count = 0;
+  for (const auto& [host, disk_bytes] : disks_) {
+    known_bytes += disk_bytes;
+    known_count += disk_bytes > 0 ? 1 : 0;
+  }
+  NominalCapacity capacity;
+  capacity.mean_disk_bytes = known_bytes / std::max<size_t>(known_count, 1);
+  HostSpaces hosts;
+  proto::NodeSpace space;
+  for (const auto& [host, disk_bytes] : disks_) {
+    space.set_capacity_bytes(disk_bytes > 0 ? disk_bytes : capacity.mean_disk_bytes);
+    space.set_user_available_bytes(estimate_user_capacity(space.capacity_bytes()));
+    hosts.add_node(host, space);
+    capacity.disk_bytes += space.capacity_bytes();
+  }
+  for (size_t count = 0;
+       count <= kParityFragmentCount && count + kFragmentCount <= hosts.get_host_count(); ++count) {
+    capacity.bytes_by_failure_count.push_back(hosts.compute_balanced_capacity(count));
+  }
+  return capacity;
+}
+
+uint64_t find_live_limit(const HashMap<NodeId, StorageNode>& nodes) {
+  NominalCapacityBuilder builder;
+  for (const auto& [id, node] : nodes) {
+    builder.add_node(node.info);
+  }
+  return compute_live_limit(builder.build());
 }
 
 AbsentNodes find_absent_nodes(const HashMap<NodeId, StorageNode>& nodes) {

@@ -27,8 +27,9 @@ class HostSpaces {
   // Omits the `failure_count` hosts with the most available bytes.
   ClusterSpace measure_space(size_t failure_count = 0) const;
 
-  // The raw bytes that client data can occupy once the hosts are balanced.
-  uint64_t compute_balanced_capacity() const;
+  // The raw bytes that client data can occupy once the hosts are balanced, without the
+  // `failure_count` largest ones.
+  uint64_t compute_balanced_capacity(size_t failure_count = 0) const;
 
   // The same with at most 3 fragments of a stripe in a rack. It omits the hosts without a rack.
   uint64_t compute_rack_tolerant_capacity() const;
@@ -41,6 +42,20 @@ class HostSpaces {
 
 // Of the nodes that are active and up. It is unknown if they have fewer than 11 hosts.
 ClusterSpace measure_cluster_space(const HashMap<NodeId, StorageNode>& nodes);
+
+// Collects the active nodes. It ignores their use and their liveness, so all roles get one result,
+// which a failure does not change.
+class NominalCapacityBuilder {
+ public:
+  void add_node(const proto::StorageNodeInfo& info);
+  NominalCapacity build() const;
+
+ private:
+  std::vector<std::pair<HostDomain, uint64_t>> disks_;  // A size of 0 is unknown.
+};
+
+// Returns compute_live_limit() for `nodes`.
+uint64_t find_live_limit(const HashMap<NodeId, StorageNode>& nodes);
 
 // The nodes whose fragments need space on other nodes: those that are not both active and up,
 // unless a disk that is both has replaced them.

@@ -10,6 +10,9 @@ namespace {
 
 constexpr size_t kTypicalCommitSize = 8 * kKiB;
 
+constexpr size_t kTrailerRecordSize = sizeof(Placement);
+static_assert(sizeof(FragmentIncarnations) == kTrailerRecordSize);
+
 template <Record T>
 void store_record(const T& record, std::string& bytes, size_t offset) {
   copy_bytes(get_record_bytes(record), std::as_writable_bytes(std::span(bytes)).subspan(offset));
@@ -33,7 +36,8 @@ bool has_valid_layout(ByteSpan bytes) {
     bytes = bytes.subspan(size);
   }
   return header.format_version == kFormatVersion2 && header.command_type == kCommitCommandType &&
-         bytes.size() == header.placement_count * sizeof(Placement);
+         bytes.size() == header.trailer_record_count * kTrailerRecordSize &&
+         (header.has_challenge == 0 || !bytes.empty());
 }
 
 }  // namespace
@@ -46,9 +50,10 @@ CommitBuilder::CommitBuilder(ShardId shard, SessionId session)
 
 void CommitBuilder::add_map(MapCommitHeader header, const Placement* placement,
                             std::span<const Chunk> chunks,
-                            std::span<const WriteRecord> write_records, AttachmentId attachment) {
+                            std::span<const WriteRecord> write_records, AttachmentId attachment,
+                            const std::optional<FragmentIncarnations>& incarnations) {
   if (chunks.empty() && write_records.empty()) {
-    add_encoded_map(header, placement, {});
+    add_encoded_map(header, placement, {}, incarnations);
     return;
   }
   proto::MapCommit message;
@@ -59,18 +64,21 @@ void CommitBuilder::add_map(MapCommitHeader header, const Placement* placement,
     message.set_write_records(encode_records(write_records));
     message.set_attachment(attachment.value);
   }
-  add_encoded_map(header, placement, message.SerializeAsString());
+  add_encoded_map(header, placement, message.SerializeAsString(), incarnations);
 }
 
 void CommitBuilder::add_encoded_map(MapCommitHeader header, const Placement* placement,
-                                    std::string_view chunks) {
+                                    std::string_view chunks,
+                                    const std::optional<FragmentIncarnations>& incarnations) {
   store_map_header();
   ++header_.map_count;
   header.placement_index = UINT32_MAX;
   if (placement != nullptr) {
-    header.placement_index = std::ranges::find(placements_, *placement) - placements_.begin();
+    header_.has_incarnations |= incarnations ? 1 : 0;
+    const std::pair entry(*placement, incarnations.value_or(FragmentIncarnations()));
+    header.placement_index = std::ranges::find(placements_, entry) - placements_.begin();
     if (header.placement_index == placements_.size()) {
-      placements_.push_back(*placement);
+      placements_.push_back(entry);
     }
   }
   header.chunks_size = chunks.size();
@@ -90,10 +98,28 @@ void CommitBuilder::store_map_header() {
 std::string CommitBuilder::finish(uint64_t watermark) {
   store_map_header();
   header_.watermark = watermark;
-  header_.placement_count = placements_.size();
+  header_.trailer_record_count = (1 + header_.has_incarnations) * placements_.size();
   store_record(header_, bytes_, 0);
-  bytes_ += to_string_view(std::as_bytes(std::span(placements_)));
+  for (const auto& [placement, incarnations] : placements_) {
+    append_record(bytes_, placement);
+  }
+  for (const auto& [placement, incarnations] : placements_) {
+    if (header_.has_incarnations != 0) {
+      append_record(bytes_, incarnations);
+    }
+  }
   return std::move(bytes_);
+}
+
+std::string add_challenge(std::string_view request, std::string_view challenge) {
+  auto header = load_record<CommitHeader>(to_bytes(request));
+  CALDERA_ASSERT(header.has_challenge == 0);
+  header.has_challenge = 1;
+  ++header.trailer_record_count;
+  std::string bytes = std::string(request).append(challenge);
+  bytes.resize(request.size() + kTrailerRecordSize);
+  store_record(header, bytes, 0);
+  return bytes;
 }
 
 Result<CommitView> CommitView::parse(ByteSpan bytes) {
@@ -103,11 +129,30 @@ Result<CommitView> CommitView::parse(ByteSpan bytes) {
   return CommitView(bytes);
 }
 
+uint32_t CommitView::get_placement_count() const {
+  return (header_.trailer_record_count - (header_.has_challenge != 0 ? 1 : 0)) /
+         (has_incarnations() ? 2 : 1);
+}
+
+FragmentIncarnations CommitView::get_incarnations(uint32_t placement_index) const {
+  CALDERA_ASSERT(has_incarnations() && placement_index < get_placement_count());
+  return load_record<FragmentIncarnations>(
+      get_trailer_record(get_placement_count() + placement_index));
+}
+
+std::string_view CommitView::get_challenge() const {
+  const std::string_view text =
+      to_string_view(bytes_.last(header_.has_challenge != 0 ? kTrailerRecordSize : 0));
+  return text.substr(0, text.find('\0'));
+}
+
 Placement CommitView::get_placement(uint32_t index) const {
-  return index < header_.placement_count
-             ? load_record<Placement>(
-                   bytes_.last((header_.placement_count - index) * sizeof(Placement)))
-             : Placement();
+  return index < get_placement_count() ? load_record<Placement>(get_trailer_record(index))
+                                       : Placement();
+}
+
+ByteSpan CommitView::get_trailer_record(uint32_t index) const {
+  return bytes_.last((header_.trailer_record_count - index) * kTrailerRecordSize);
 }
 
 proto::CommitRequest to_proto(const CommitView& commit) {
@@ -116,7 +161,7 @@ proto::CommitRequest to_proto(const CommitView& commit) {
   request.set_shard(header.shard);
   request.set_session(header.session.value);
   request.set_watermark(header.watermark);
-  for (uint32_t index = 0; index < header.placement_count; ++index) {
+  for (uint32_t index = 0; index < commit.get_placement_count(); ++index) {
     proto::CommitRequest::Placement& placement = *request.add_placements();
     for (const NodeId node : commit.get_placement(index)) {
       placement.add_nodes(node.value);

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/format_version.h"
+#include "protocol/incarnation.h"
 #include "protocol/map_types.h"
 #include "protocol/shard.pb.h"
 #include "protocol/write_records.h"
@@ -20,12 +21,15 @@ inline constexpr uint8_t kCommitCommandType = 90;
 struct CommitHeader {
   uint8_t format_version = kFormatVersion2;  // These two start each command of a shard's log.
   uint8_t command_type = kCommitCommandType;
-  std::array<uint8_t, 2> reserved = {};
+  uint8_t has_incarnations = 0;  // If not 0, each placement has FragmentIncarnations.
+  uint8_t has_challenge = 0;
   uint32_t shard = 0;
   SessionId session;
   uint64_t watermark = 0;
   uint32_t map_count = 0;
-  uint32_t placement_count = 0;
+  // The records after the maps: placements, their incarnations, and a challenge. All have one size,
+  // so release 0.3.0 takes the latter two for unused placements.
+  uint32_t trailer_record_count = 0;
 };
 static_assert(sizeof(CommitHeader) == 32);
 
@@ -55,13 +59,15 @@ class CommitBuilder {
  public:
   CommitBuilder(ShardId shard, SessionId session);
 
-  // `placement` is that of the segment, or null. `chunks` are new, and each is within one range.
-  // `write_records` are for the table of `attachment`.
+  // `placement` is that of the segment or the chunk, or null. `chunks` are new, and each is within
+  // one range. `write_records` are for the table of `attachment`.
   void add_map(MapCommitHeader header, const Placement* placement = nullptr,
                std::span<const Chunk> chunks = {}, std::span<const WriteRecord> write_records = {},
-               AttachmentId attachment = {});
-  // `chunks` is a serialized proto::MapCommit with only those last three arguments.
-  void add_encoded_map(MapCommitHeader header, const Placement* placement, std::string_view chunks);
+               AttachmentId attachment = {},
+               const std::optional<FragmentIncarnations>& incarnations = {});
+  // `chunks` is a serialized proto::MapCommit with only chunks, write records and an attachment.
+  void add_encoded_map(MapCommitHeader header, const Placement* placement, std::string_view chunks,
+                       const std::optional<FragmentIncarnations>& incarnations = {});
 
   // Adds `entry` to the last map.
   void add_entry(const CommitEntry& entry) {
@@ -80,9 +86,12 @@ class CommitBuilder {
   CommitHeader header_;
   MapCommitHeader map_header_;
   size_t map_header_offset_ = 0;
-  std::vector<Placement> placements_;
+  std::vector<std::pair<Placement, FragmentIncarnations>> placements_;
   std::string bytes_;
 };
+
+// Returns `request`, a result of CommitBuilder, with `challenge`. See proto::DestageRequest.
+std::string add_challenge(std::string_view request, std::string_view challenge);
 
 // The part of a commit for one map.
 struct MapCommit : MapCommitHeader {
@@ -110,6 +119,11 @@ class CommitView {
   const CommitHeader& get_header() const { return header_; }
   ByteSpan get_bytes() const { return bytes_; }
 
+  bool has_incarnations() const { return header_.has_incarnations != 0; }
+  uint32_t get_placement_count() const;
+  FragmentIncarnations get_incarnations(uint32_t placement_index) const;
+  std::string_view get_challenge() const;
+
   // Returns a placement of invalid nodes if there is none at `index`.
   Placement get_placement(uint32_t index) const;
 
@@ -129,6 +143,8 @@ class CommitView {
 
  private:
   explicit CommitView(ByteSpan bytes) : header_(load_record<CommitHeader>(bytes)), bytes_(bytes) {}
+
+  ByteSpan get_trailer_record(uint32_t index) const;
 
   CommitHeader header_;
   ByteSpan bytes_;

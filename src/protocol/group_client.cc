@@ -122,8 +122,7 @@ class GroupClient::Call {
   // Returns nothing if `replica` gets the request itself.
   std::optional<proto::ForwardRequest> make_forward_request(const Address& replica,
                                                             Duration timeout) const {
-    if (replica == group_.known_leader_ || std::ranges::count(refusing_replicas_, replica) != 0 ||
-        !methods::is_forwardable(group_.shard_, method_.id)) {
+    if (replica == group_.known_leader_ || !methods::is_forwardable(group_.shard_, method_.id)) {
       return std::nullopt;
     }
     std::vector<std::string> silent = group_.unreachable_replicas_.list_addresses();
@@ -180,12 +179,6 @@ class GroupClient::Call {
   void finish_attempt(Attempt& attempt, const Result<rpc::IncomingMessage>& reply) {
     Result<std::string> result =
         reply ? accept_response(attempt, reply->body) : std::unexpected(reply.error());
-    // Release 0.2.0 forwards only the data path, and refuses even if it leads.
-    if (attempt.is_forwarded && !methods::is_on_data_path(method_.id) &&
-        has_error(result, ErrorCode::kPermissionDenied)) {
-      result.error().code = ErrorCode::kOverloaded;  // The same replica gets the retry.
-      refusing_replicas_.push_back(attempt.replica);
-    }
     // A node without a replica cannot forward. Its hint would keep the others from being tried.
     if (attempt.is_forwarded && lane_ == rpc::Lane::kControl &&
         has_error(result, ErrorCode::kNotLeader) &&
@@ -242,11 +235,12 @@ class GroupClient::Call {
                            "--role ROLE --dir DIR', where DIR holds this cluster's authority.pem",
                            error);
     } else {
-      result_ = make_error(ErrorCode::kUnsupported,
-                           "release {} has no protocol version in common with the metadata nodes "
-                           "at {}. An upgrade from 0.1.0 cannot be a rolling restart: install the "
-                           "new release on every host, and then restart all nodes together",
-                           get_release_version(), fmt::join(incompatible_replicas_, ", "));
+      result_ =
+          make_error(ErrorCode::kUnsupported,
+                     "release {} has no protocol version in common with the metadata nodes "
+                     "at {}. An upgrade from 0.1.0 cannot be a rolling restart: stop all nodes, "
+                     "install the new release on every host, and start them",
+                     get_release_version(), fmt::join(incompatible_replicas_, ", "));
     }
   }
 
@@ -268,9 +262,8 @@ class GroupClient::Call {
   RetryOptions options_;
   rpc::Lane lane_;
   Duration hedge_interval_ = kHedgeInterval;
-  LeaderObserver observer_;                 // Also notified when an attempt ends.
-  std::vector<Address> failed_replicas_;    // Their attempts have had an unknown outcome.
-  std::vector<Address> refusing_replicas_;  // They do not forward this request.
+  LeaderObserver observer_;               // Also notified when an attempt ends.
+  std::vector<Address> failed_replicas_;  // Their attempts have had an unknown outcome.
   std::vector<Address> incompatible_replicas_;
   size_t failure_count_ = 0;
   size_t timeout_count_ = 0;

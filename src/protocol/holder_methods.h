@@ -10,8 +10,8 @@ namespace caldera::methods {
 inline constexpr rpc::Method<proto::HolderRequest, proto::CheckHolderResponse> kCheckHolder{220};
 
 // Moves the attachment to the sender, which cannot connect to the holder. kConflict: the holder has
-// changed, has committed a write recently, or may serve another client that is the writer, or the
-// client is displaced.
+// changed, has committed a write recently, or may serve another client that is the owner, or the
+// client is fenced or revoked.
 inline constexpr rpc::Method<proto::HolderRequest, proto::Empty> kReplaceHolder{221};
 
 }  // namespace caldera::methods

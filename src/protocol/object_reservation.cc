@@ -4,7 +4,7 @@ namespace caldera {
 
 uint64_t ObjectSequences::reserve_sequence() {
   const std::scoped_lock lock(mutex_);
-  reserved_sequences_.insert(next_sequence_);
+  reserved_sequences_.try_emplace(next_sequence_);
   return next_sequence_++;
 }
 
@@ -15,7 +15,18 @@ void ObjectSequences::release_sequence(uint64_t sequence) {
 
 uint64_t ObjectSequences::get_watermark() const {
   const std::scoped_lock lock(mutex_);
-  return reserved_sequences_.empty() ? next_sequence_ : *reserved_sequences_.begin();
+  return reserved_sequences_.empty() ? next_sequence_ : reserved_sequences_.begin()->first;
+}
+
+void ObjectSequences::record_incarnation(uint64_t sequence, uint32_t fragment_index,
+                                         Incarnation incarnation) {
+  const std::scoped_lock lock(mutex_);
+  reserved_sequences_.at(sequence).at(fragment_index) = incarnation;
+}
+
+Incarnation ObjectSequences::get_incarnation(uint64_t sequence, uint32_t fragment_index) const {
+  const std::scoped_lock lock(mutex_);
+  return reserved_sequences_.at(sequence).at(fragment_index);
 }
 
 ObjectReservation::ObjectReservation(SessionId session, std::shared_ptr<ObjectSequences> sequences)

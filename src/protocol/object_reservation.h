@@ -1,10 +1,11 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <mutex>
-#include <set>
 
 #include "protocol/identifiers.h"
+#include "protocol/incarnation.h"
 
 namespace caldera {
 
@@ -17,10 +18,14 @@ class ObjectSequences {
   // Returns the lowest sequence that is reserved, or has never been.
   uint64_t get_watermark() const;
 
+  // `sequence` must be reserved.
+  void record_incarnation(uint64_t sequence, uint32_t fragment_index, Incarnation incarnation);
+  Incarnation get_incarnation(uint64_t sequence, uint32_t fragment_index) const;
+
  private:
   mutable std::mutex mutex_;
   uint64_t next_sequence_ = 1;
-  std::set<uint64_t> reserved_sequences_;
+  std::map<uint64_t, FragmentIncarnations> reserved_sequences_;
 };
 
 // A fresh object name. While it exists, the session's watermark stays at or below it, so the

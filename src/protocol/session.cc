@@ -43,9 +43,6 @@ Session::Session(ClusterClient& cluster, ShardId shard, SessionId id, Observer o
 Task<Result<proto::RenewSessionResponse>> Session::load_revocations() {
   proto::RenewSessionRequest request;
   request.set_is_confirmation(true);
-  // A leader of release 0.2.0 needs the other fields.
-  request.set_skips_delay(true);
-  describe_process(request);
   return call(methods::kRenewSession, std::move(request), {.hedge_delay = kDataPathHedgeDelay});
 }
 

@@ -33,9 +33,15 @@ class Session {
   bool is_closed() const { return is_closed_; }
   bool has_lease() const { return !is_closed_ && get_time() < lease_expiry_; }
 
-  // Both are thread-safe.
+  // These are thread-safe. The object of `fragment` must be reserved.
   ObjectReservation reserve_object() { return {id_, sequences_}; }
   uint64_t get_watermark() const { return sequences_->get_watermark(); }
+  void record_incarnation(const FragmentId& fragment, Incarnation incarnation) {
+    sequences_->record_incarnation(fragment.object.sequence, fragment.index, incarnation);
+  }
+  Incarnation get_incarnation(const FragmentId& fragment) const {
+    return sequences_->get_incarnation(fragment.object.sequence, fragment.index);
+  }
 
   // Later renewals name `version`, so that a shard that has lost it halts.
   void record_commit(const proto::KnownVersion& version) { known_version_ = version; }

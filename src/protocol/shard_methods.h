@@ -29,8 +29,10 @@ inline constexpr rpc::Method<proto::ListReferencesRequest, proto::ListReferences
     kListReferences{213};
 // The leader scans for one listing at a time, so a repeated request would only lengthen its queue.
 inline constexpr Duration kListReferencesTimeout = 10s;
-inline constexpr rpc::Method<proto::ReportMissingRequest, proto::Empty> kReportMissing{214};
+inline constexpr rpc::Method<proto::ReportMissingRequest, proto::ReportMissingResponse>
+    kReportMissing{214};
 inline constexpr rpc::Method<proto::ClaimAttachmentRequest, proto::Empty> kClaimAttachment{215};
+inline constexpr rpc::Method<proto::StoreOwnershipRequest, proto::Empty> kStoreOwnership{216};
 inline constexpr rpc::Method<proto::FlattenRequest, proto::Empty> kFlatten{230};
 
 }  // namespace caldera::methods

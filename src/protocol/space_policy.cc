@@ -18,7 +18,24 @@ constexpr double kMinThrottleFreeFraction = kLowFreeWatermark / 10;  // Lets wri
 // this many relocated blocks for each destaged block.
 constexpr double kFreeSpaceCost = 0.07;
 
+// The live data is not limited to less than this fraction of disks of at least this size. Of it,
+// 88% is promised to clients, and the rest holds map pages.
+constexpr double kMinLiveFraction = 0.885;
+constexpr uint64_t kMinLargeDiskBytes = 1 * kGiB;
+// On smaller disks than this, the fixed reserves take more than the share of a failed host.
+constexpr uint64_t kMinLimitedDiskBytes = 256 * kMiB;
+// The spare space that holds no garbage under load: the free space and the journals.
+constexpr double kOverheadFraction = 0.03;
+// The write rate follows the garbage. With this much left after a failure, over half remains.
+constexpr double kGarbagePerFailedByte = 1.5;
+// The lower bounds of the limit on smaller disks, with at least 14 hosts and with fewer.
+constexpr double kMinSmallDiskLiveFraction = 0.79;
+constexpr double kMinSmallClusterLiveFraction = 0.61;
+constexpr double kLowRepairFreeFraction = 0.1;
+
 constexpr double kMinJournalFraction = 0.005;
+constexpr double kMaxJournalFraction = kHighFreeWatermark / 2;  // Below that watermark.
+constexpr double kReservePerJournalByte = 0.8;
 
 // Two reserve units hold the map pages of a full disk, and a fragment of a relocated chunk.
 constexpr uint64_t kBaseReserveUnit = 1 * kMiB;
@@ -70,6 +87,11 @@ bool has_space_for(proto::SpaceClass space_class, const proto::NodeSpace& space)
              get_reserved_bytes(proto::SPACE_CLASS_USER, space.capacity_bytes());
 }
 
+double compute_journal_reserve(double journal_fraction) {
+  const double reserve = kReservePerJournalByte * std::min(journal_fraction, kMaxJournalFraction);
+  return std::max(reserve - kFullRateFreeFraction, 0.0);
+}
+
 double compute_min_victim_score(double free_fraction) {
   return (std::clamp(free_fraction, kFullRateFreeFraction, kHighFreeWatermark) -
           kFullRateFreeFraction) /
@@ -101,6 +123,44 @@ bool has_working_space(uint64_t data_bytes, uint64_t capacity_bytes) {
   return data_bytes <= scale_bytes(capacity_bytes, 1 - kWorkingFreeFraction);
 }
 
+bool has_repair_space(uint64_t data_bytes, uint64_t capacity_bytes) {
+  return data_bytes <= scale_bytes(capacity_bytes, 1 - kFullRateFreeFraction);
+}
+
+bool is_repair_space_low(uint64_t data_bytes, uint64_t capacity_bytes) {
+  return data_bytes > scale_bytes(capacity_bytes, 1 - kLowRepairFreeFraction);
+}
+
+// The log's reserve is at most 1/64 of a disk of 256 MiB or more.
+uint64_t estimate_user_capacity(uint64_t capacity_bytes) {
+  return capacity_bytes - capacity_bytes / 64 -
+         get_reserved_bytes(proto::SPACE_CLASS_USER, capacity_bytes);
+}
+
+uint64_t compute_live_limit(const NominalCapacity& capacity) {
+  const std::vector<uint64_t>& remaining_bytes = capacity.bytes_by_failure_count;
+  if (remaining_bytes.size() < 2 || capacity.mean_disk_bytes < kMinLimitedDiskBytes) {
+    return kNoLiveLimit;
+  }
+  if (capacity.mean_disk_bytes < kMinLargeDiskBytes) {
+    const double failed_fraction =
+        1 - static_cast<double>(remaining_bytes[1]) / static_cast<double>(remaining_bytes[0]);
+    const double spare_fraction = std::clamp(
+        kOverheadFraction + kGarbagePerFailedByte * failed_fraction, kWorkingFreeFraction, 1.0);
+    const bool has_three_spare_hosts = remaining_bytes.size() > kParityFragmentCount;
+    return std::max(
+        scale_bytes(capacity.disk_bytes, has_three_spare_hosts ? kMinSmallDiskLiveFraction
+                                                               : kMinSmallClusterLiveFraction),
+        scale_bytes(remaining_bytes[1], 1 - spare_fraction));
+  }
+  return std::max(scale_bytes(capacity.disk_bytes, kMinLiveFraction),
+                  scale_bytes(remaining_bytes.back(), 1 - kWorkingFreeFraction));
+}
+
+bool is_near_live_limit(uint64_t live_bytes, uint64_t live_limit) {
+  return live_bytes >= live_limit - live_limit / 100;
+}
+
 void conserve_space(ClusterSpace& space, uint64_t peak_available_bytes, Duration elapsed) {
   space.conservation_time = kConservationHalfTime + elapsed;
   space.conserved_bytes = scale_bytes(
@@ -128,7 +188,7 @@ JournalBudget compute_journal_budget(const ClusterSpace& space, uint64_t configu
   const double spare_fraction = space.live_bytes == 0 ? 0 : std::max(1 - live_fraction, 0.0);
   const double fraction =
       std::max({space.get_free_fraction() / 2, kMinJournalFraction,
-                std::min(spare_fraction * spare_fraction * 3 / 4, kHighFreeWatermark / 2)});
+                std::min(spare_fraction * spare_fraction * 3 / 4, kMaxJournalFraction)});
   return {std::min(1 + total_count * fraction, configured_count),
           std::min(1 + total_count * fraction * 7 / 4, configured_count)};
 }

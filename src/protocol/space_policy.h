@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <vector>
 
 #include "protocol/geometry.h"
 #include "protocol/storage.pb.h"
@@ -28,6 +29,8 @@ struct ClusterSpace {
   uint64_t conserved_bytes = 0;
   Duration conservation_time{};  // For how long they should last.
   uint64_t live_bytes = 0;  // The used bytes that are no known garbage, or 0 if that is unknown.
+  // Whether the live data may have reached compute_live_limit(), so that only overwrites proceed.
+  bool is_at_live_limit = false;
 
   // 0 while no space is known.
   uint64_t get_total_bytes() const { return used_bytes + available_bytes; }
@@ -64,6 +67,10 @@ inline bool is_critical(const ClusterSpace& space) {
          space.available_bytes < space.conserved_bytes;
 }
 
+// Returns the fraction of the space that cleaning keeps free in addition, if journals hold
+// `journal_fraction`. Their garbage in the nodes' logs, and their changes in size, grow with that.
+double compute_journal_reserve(double journal_fraction);
+
 // Returns the score that a victim needs, in the unit of compute_victim_score(). It reaches 0 above
 // the low watermark, so that reclamation runs at its full rate before writes slow down.
 double compute_min_victim_score(double free_fraction);
@@ -90,9 +97,37 @@ bool is_outage(double absent_fraction);
 // Whether `data_bytes` leave enough of `capacity_bytes` to sustain overwrites. Both are raw.
 bool has_working_space(uint64_t data_bytes, uint64_t capacity_bytes);
 
+// Whether `data_bytes` fit into `capacity_bytes` with the free space that cleaning needs. Otherwise
+// the fragments of absent nodes are not rebuilt, and overwrites are paced. Both are raw.
+bool has_repair_space(uint64_t data_bytes, uint64_t capacity_bytes);
+
+// Whether operators should add space before has_repair_space() turns false.
+bool is_repair_space_low(uint64_t data_bytes, uint64_t capacity_bytes);
+
+// Returns the bytes of a disk that client data can occupy.
+uint64_t estimate_user_capacity(uint64_t capacity_bytes);
+
+// The raw capacity of the active nodes, whether they are up or down.
+struct NominalCapacity {
+  uint64_t disk_bytes = 0;  // With the reserves.
+  uint64_t mean_disk_bytes = 0;
+  // What client data can occupy without the 0, 1, ... largest hosts. It ends at 3 such hosts, or at
+  // 11 remaining ones.
+  std::vector<uint64_t> bytes_by_failure_count;
+};
+
+inline constexpr uint64_t kNoLiveLimit = UINT64_MAX;
+
+// Returns the raw live bytes beyond which no write may add data. The rest is the reserve for the
+// repair of failed hosts. Garbage may occupy it, so it does not make cleaning more expensive.
+uint64_t compute_live_limit(const NominalCapacity& capacity);
+
+// Whether uncounted garbage among the raw `live_bytes` may soon delay writes at `live_limit`.
+bool is_near_live_limit(uint64_t live_bytes, uint64_t live_limit);
+
 inline constexpr double kMaxConservedFraction = 0.08;
 
-// Sets the conserved bytes of `space`, after an outage without working space has lasted for
+// Sets the conserved bytes of `space`, after an outage without repair space has lasted for
 // `elapsed`. They fall in inverse proportion to that. So a load that consumes space gets ever
 // slower instead of stopping, and a load that does not is paced only at first.
 void conserve_space(ClusterSpace& space, uint64_t peak_available_bytes, Duration elapsed);

@@ -41,7 +41,8 @@ struct AppendMessage {
 void encode_append_message(const AppendMessage& message, std::string& body);
 Status parse_append_message(ByteSpan body, AppendMessage& message);
 
-// The body of an append's response. It has the fields of proto::NodeSpace.
+// The body of an append's response. It has the fields of proto::NodeSpace. The payload is the
+// node's Incarnation.
 struct SpaceReport {
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;

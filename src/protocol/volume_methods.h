@@ -61,6 +61,8 @@ inline constexpr rpc::Method<proto::SetVolumeLimitsRequest, proto::Empty> kSetVo
 inline constexpr rpc::Method<proto::TargetsRequest, proto::BatchResponse> kFlattenVolumes{530};
 inline constexpr rpc::Method<proto::MoveAttachmentsRequest, proto::BatchResponse> kMoveAttachments{
     531};
+inline constexpr rpc::Method<proto::ClientRequest, proto::BatchResponse> kHandOver{532};
+inline constexpr rpc::Method<proto::ClientRequest, proto::BatchResponse> kRevokeClient{533};
 inline constexpr rpc::Method<proto::ProtectVolumesRequest, proto::BatchResponse> kProtectVolumes{
     583};
 

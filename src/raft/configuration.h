@@ -14,16 +14,20 @@ inline size_t count_voters(const proto::Configuration& configuration) {
   return std::ranges::count_if(configuration.members(), is_voter);
 }
 
-inline size_t get_quorum_size(const proto::Configuration& configuration) {
-  return count_voters(configuration) / 2 + 1;
+inline size_t count_replacements(const proto::Configuration& configuration) {
+  return std::ranges::count(configuration.members(), proto::ROLE_REPLACEMENT, &proto::Member::role);
 }
 
-// How many members must hold an entry before it commits: the quorum size that the group has once
-// its replacements vote. Losing voters therefore never makes a commit less durable.
-inline size_t get_min_copy_count(const proto::Configuration& configuration) {
-  const auto& members = configuration.members();
-  const auto learner_count = std::ranges::count(members, proto::ROLE_LEARNER, &proto::Member::role);
-  return (members.size() - learner_count) / 2 + 1;
+// How many voters an election or a commit needs. A vacancy does not lower it, so the voters that
+// fill a vacancy always outnumber the old disks that the group tolerates.
+inline size_t get_quorum_size(const proto::Configuration& configuration) {
+  return (count_voters(configuration) + count_replacements(configuration)) / 2 + 1;
+}
+
+// Whether any `voter_count` voters include two of each quorum, one of which may have an old disk.
+inline bool has_spare_voter(const proto::Configuration& configuration, size_t voter_count) {
+  return voter_count + count_replacements(configuration) > get_quorum_size(configuration) &&
+         voter_count >= get_quorum_size(configuration);
 }
 
 // Returns nullptr if no member has `address`.

@@ -10,7 +10,7 @@ const proto::Member* find_unconfirmed_removal(const Log& log) {
   const proto::Configuration& previous = log.get_previous_configuration();
   const proto::Configuration& last = log.get_configuration();
   if (count_voters(previous) <= count_voters(last) ||
-      get_min_copy_count(previous) > get_min_copy_count(last)) {
+      get_quorum_size(previous) > get_quorum_size(last)) {
     return nullptr;
   }
   return &*std::ranges::find_if(previous.members(), [&](const proto::Member& member) {
@@ -77,16 +77,11 @@ Election::Outcome Election::get_outcome() const {
       return Outcome::kUndecided;
     }
   }
-  const size_t writable_count = std::ranges::count_if(
-      votes_, [](const auto& vote) { return !vote.second.response.is_disk_damaged; });
-  if (writable_count < get_min_copy_count(configuration_)) {
-    return Outcome::kUndecided;  // The winner could commit nothing.
-  }
   const size_t quorum_size = get_quorum_size(configuration_);
-  if (admitted_count >= quorum_size && has_consent_of_member_majority()) {
+  if (admitted_count >= quorum_size) {
     return Outcome::kWon;
   }
-  if (is_recovery_blocked(granted_count > quorum_size)) {
+  if (is_recovery_blocked(has_spare_voter(configuration_, granted_count))) {
     return Outcome::kUndecided;
   }
   if (granted_count >= quorum_size) {
@@ -95,19 +90,7 @@ Election::Outcome Election::get_outcome() const {
   return has_majority_with_replacements() ? Outcome::kWonWithReplacements : Outcome::kUndecided;
 }
 
-// Voters that were declared lost may still run. Only a replacement can then tell them that the
-// group has continued. Without replacements, a quorum of the voters implies this condition.
-bool Election::has_consent_of_member_majority() const {
-  const size_t count =
-      std::ranges::count_if(configuration_.members(), [this](const proto::Member& member) {
-        const auto vote = votes_.find(member.address());
-        return member.role() != proto::ROLE_LEARNER && vote != votes_.end() &&
-               vote->second.response.is_granted && !vote->second.response.is_disk_damaged;
-      });
-  return count >= get_min_copy_count(configuration_);
-}
-
-// Each committed entry has get_min_copy_count() copies on members of any role. The candidate holds
+// Each committed entry has get_quorum_size() copies on members of any role. The candidate holds
 // it if fewer members than that may have a newer log.
 bool Election::has_majority_with_replacements() const {
   size_t covered_count = 0;
@@ -122,8 +105,8 @@ bool Election::has_majority_with_replacements() const {
       ++unknown_count;
     }
   }
-  const size_t copy_count = get_min_copy_count(configuration_);
-  return covered_count >= copy_count && unknown_count < copy_count;
+  const size_t quorum_size = get_quorum_size(configuration_);
+  return covered_count >= quorum_size && unknown_count < quorum_size;
 }
 
 // What a damaged disk has lost never returns, so waiting for it gains nothing. It is skipped only

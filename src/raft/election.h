@@ -24,9 +24,9 @@ class Election {
  public:
   enum class Outcome {
     kUndecided,
-    // A majority of replicas that are not recovering has voted for the candidate.
+    // A quorum of voters that are not recovering has voted for the candidate.
     kWon,
-    // A majority has voted for it, every recovery member has answered or was declared lost, and no
+    // A quorum has voted for it, every recovery member has answered or was declared lost, and no
     // answer blocks it. The leader counts these voters at once.
     kWonByRecovery,
     // The same, but so many voters were declared lost that replacements complete the majority.
@@ -63,7 +63,6 @@ class Election {
  private:
   const Vote* find_vote(const proto::Member& member) const;
   Outcome get_outcome() const;
-  bool has_consent_of_member_majority() const;
   bool has_majority_with_replacements() const;
   bool is_recovery_blocked(bool has_spare_vote) const;
 

@@ -18,6 +18,8 @@ struct FollowerProgress {
   // election of this leader.
   bool is_trusted = false;
 
+  bool is_declared_lost = false;  // From the election of this leader until it counts in a quorum.
+
   // While it is recovering, an entry that the leader appended after it saw `boot_nonce`.
   uint64_t admission_index = 0;
 

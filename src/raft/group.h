@@ -37,6 +37,17 @@ struct MembershipTarget {
   std::vector<Address> voters;  // A leader that leaves prefers the first as its successor.
 };
 
+// One replica's part of a read barrier that a client evaluates itself. If a leader reports, and
+// `required_follower_count` of its `follower_nonces` report the same term, then the leader has
+// applied every command that was answered before the first of these reports.
+struct TermReport {
+  uint64_t term = 0;
+  uint64_t boot_nonce = 0;
+  bool is_leader = false;  // The remaining fields are a leader's.
+  uint32_t required_follower_count = 0;
+  std::vector<uint64_t> follower_nonces;  // The boots that count in its quorums.
+};
+
 // Receives the result of StateMachine::apply(). It must not call the Group.
 using ProposalHandler = std::move_only_function<void(Result<std::string>)>;
 
@@ -57,7 +68,8 @@ class Group {
 
   // Like propose(), for a command that a guest waits for. It may call `handler` before it returns.
   // While such commands are frequent, other proposals and read barriers wait for the next one.
-  virtual void start_proposal(std::string_view command, ProposalHandler handler) = 0;
+  // Returns the log index of the command, or 0 if `handler` has received an error.
+  virtual uint64_t start_proposal(std::string_view command, ProposalHandler handler) = 0;
 
   // Succeeds once a quorum has confirmed this leader after the Task started, and every command
   // committed before then is applied. Concurrent calls share one round of messages.
@@ -65,6 +77,9 @@ class Group {
 
   // Like read_barrier(), for a request that a guest waits for. It does not wait for a proposal.
   virtual Task<Status> urgent_read_barrier() = 0;
+
+  // Sends no message. Fails with kUnavailable if this replica can take no part in such a barrier.
+  virtual Result<TermReport> report_term() const = 0;
 
   // Whether this replica leads and has applied every command of earlier terms.
   virtual bool is_leader() const = 0;
@@ -97,9 +112,10 @@ class Group {
   // the first command of this term is applied.
   virtual bool may_follow_recovery() const = 0;
 
-  // Tells the leader whether its log is known to lack committed entries. While it does, a replica
-  // that restarts ignores all that have not, so a disk that holds those entries keeps them.
-  virtual void set_rolled_back(bool is_rolled_back) = 0;
+  // Tells the leader that the log of `group` is known to lack committed entries. That is its own
+  // group, or another one, whose disks it may share. While `group` is set, a replica that restarts
+  // ignores all that have not, so a disk that holds those entries keeps them.
+  virtual void set_rolled_back_group(std::optional<GroupId> group) = 0;
 
   // Whether any replica of this process has halted, because committed entries conflict.
   virtual bool has_conflict_on_disk() const = 0;

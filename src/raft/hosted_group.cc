@@ -56,14 +56,6 @@ bool HostedGroup::prepare_to_store(std::string_view command) {
   return version <= context_.store.get_format_version();
 }
 
-void HostedGroup::receive_message(const Message& message) {
-  if (!needs_history_check(message)) {
-    deliver_message(message);
-  } else if (history_check_peers_.insert(message.peer).second) {
-    history_checks_.spawn(check_history(message));
-  }
-}
-
 // The leader sends a dropped message's entries again.
 void HostedGroup::deliver_message(const Message& message) {
   const bool is_storable = std::ranges::all_of(message.entries, [this](const Entry& entry) {
@@ -77,7 +69,6 @@ void HostedGroup::deliver_message(const Message& message) {
     if (!message.entries.empty()) {
       has_established_log_ |=
           was_empty && !replica_.get_state().log.empty() && message.header.is_provisional == 0;
-      arrival_times_.record_arrival(replica_.get_state().log, get_time());
     }
     if (!was_halted && !conflict.empty()) {
       log_error("raft_group_halted", {{"group", id_}, {"conflict", conflict}});
@@ -136,6 +127,7 @@ bool HostedGroup::send_output(Instant now) {
   for (Message& message : output.messages) {
     message.header.generation = get_own_generation();
     message.header.is_provisional = is_provisional_formation();
+    message.header.rollback_cause = get_rollback_cause();
     if (may_announce_generation(message.peer, now)) {
       context_.transport.send_message(id_, message);
     }
@@ -177,10 +169,8 @@ void HostedGroup::apply_entries() {
   for (uint64_t byte_count = 0; applied_index_ < last_index && byte_count < kMaxApplyBytes;) {
     const Entry& entry = state.log.get_entry(++applied_index_);
     byte_count += entry.get_data().size();
-    const Instant arrival_time = arrival_times_.take_arrival_time(state.log, applied_index_);
     if (entry.get_type() == EntryType::kCommand) {
       last_command_term_ = entry.get_term();
-      state_machine_.record_arrival_time(arrival_time);
       std::string result = state_machine_.apply(applied_index_, entry.get_data());
       if (!proposals_.empty() && proposals_.front().index == applied_index_) {
         CALDERA_ASSERT(entry.get_term() == announced_leader_term_);

@@ -3,7 +3,6 @@
 #include <map>
 #include <set>
 
-#include "raft/arrival_times.h"
 #include "raft/checkpoint_transfer.h"
 #include "raft/group.h"
 #include "raft/replica.h"
@@ -35,9 +34,10 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   ~HostedGroup() override;
 
   Task<Result<std::string>> propose(std::string command) override;
-  void start_proposal(std::string_view command, ProposalHandler handler) override;
+  uint64_t start_proposal(std::string_view command, ProposalHandler handler) override;
   Task<Status> read_barrier() override { return wait_for_read_round(/*is_urgent=*/false); }
   Task<Status> urgent_read_barrier() override { return wait_for_read_round(/*is_urgent=*/true); }
+  Result<TermReport> report_term() const override;
   FormatVersion get_format_version() const override { return state_machine_.get_format_version(); }
   bool is_leader() const override;
   uint64_t get_term() const override { return replica_.get_state().hard_state.term(); }
@@ -48,7 +48,7 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   Error make_not_leader_error() const override;
   uint64_t get_applied_index() const override { return applied_index_; }
   bool may_follow_recovery() const override;
-  void set_rolled_back(bool is_rolled_back) override { replica_.set_rolled_back(is_rolled_back); }
+  void set_rolled_back_group(std::optional<GroupId> group) override;
   bool has_conflict_on_disk() const override;
   bool can_answer() const override;
   GroupStatus get_status() const override;
@@ -91,10 +91,11 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   }
   proto::ReplicaReport make_report() const override;
   void declare_lost(const proto::LostReplicas& replicas) override;
+  bool has_log_without_rollback() const override;
 
   // Returns whether the disk has the format version of `command`, and otherwise starts to raise it.
   bool prepare_to_store(std::string_view command);
-  void append_proposal(std::string_view command, ProposalHandler handler);
+  uint64_t append_proposal(std::string_view command, ProposalHandler handler);
   void defer_output();
   Task<Status> wait_for_read_round(bool is_urgent);
   void process_output();
@@ -113,6 +114,7 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   void deliver_message(const Message& message);
   bool needs_history_check(const Message& message) const;
   Task<> check_history(Message message);
+  RollbackCause get_rollback_cause() const;
 
   bool is_provisional_formation() const;
   bool admit_history(const Message& message);
@@ -147,7 +149,6 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   StateMachine& state_machine_;
   Replica replica_;
   uint64_t applied_index_;
-  ArrivalTimes arrival_times_;
   uint64_t last_command_term_ = 0;      // Of the last command that this boot has applied.
   uint64_t announced_leader_term_ = 0;  // Zero if is_leader() was false.
   std::deque<Proposal> proposals_;      // In index order.
@@ -171,8 +172,8 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   Instant removal_check_time_ = Instant::min();  // No check starts before it.
   std::vector<std::string> initial_pieces_;
   std::string leader_hint_;
-  bool is_abandoning_fork_ = false;  // Implies `is_abandoning_`.
-  uint64_t checked_term_ = 0;        // Its leader has passed check_history().
+  bool is_abandoning_fork_ = false;               // Implies `is_abandoning_`.
+  std::pair<uint64_t, uint64_t> checked_leader_;  // The term and boot nonce that need no check.
   std::set<std::string> history_check_peers_;
   // The first entries came from a leader that was not provisional. The state machine still is,
   // until it has caught up.

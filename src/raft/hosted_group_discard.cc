@@ -128,9 +128,9 @@ void HostedGroup::discard_requested_state() {
     return;
   }
   is_suspended_ = true;
+  checked_leader_ = {};
   has_established_log_ = false;
   applied_index_ = 0;
-  arrival_times_ = {};
   if (Status status = restore_state_machine(state_machine_, initial_pieces_); !status) {
     context_.store.fail(std::move(status).error());
   }

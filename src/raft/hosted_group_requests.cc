@@ -26,6 +26,32 @@ bool HostedGroup::has_conflict_on_disk() const {
   });
 }
 
+void HostedGroup::set_rolled_back_group(std::optional<GroupId> group) {
+  if (!group) {
+    replica_.set_rollback_cause(kNoRollback);
+  } else {
+    CALDERA_ASSERT(std::in_range<RollbackCause>(kOtherGroupRollback + *group));
+    replica_.set_rollback_cause(*group == id_ ? kOwnRollback : kOtherGroupRollback + *group);
+  }
+}
+
+bool HostedGroup::has_log_without_rollback() const {
+  const ReplicaState& state = replica_.get_state();
+  return !state.log.empty() && state.rollback_cause != kOwnRollback;
+}
+
+// The rollback of another group may be that of a fork on a minority of the disks. If this disk
+// holds that group, its replica decides, because this group may have no leader when the fork ends.
+RollbackCause HostedGroup::get_rollback_cause() const {
+  const RollbackCause cause = replica_.get_state().rollback_cause;
+  if (cause < kOtherGroupRollback) {
+    return cause;
+  }
+  const auto& clients = context_.transport.get_clients();
+  const auto other = clients.find(cause - kOtherGroupRollback);
+  return other != clients.end() && other->second->has_log_without_rollback() ? kNoRollback : cause;
+}
+
 bool HostedGroup::can_answer() const {
   const ReplicaState& state = replica_.get_state();
   return !state.is_recovering && state.conflict.empty() &&
@@ -76,10 +102,10 @@ Task<Result<std::string>> HostedGroup::propose(std::string command) {
   co_return co_await result.wait();
 }
 
-void HostedGroup::start_proposal(std::string_view command, ProposalHandler handler) {
+uint64_t HostedGroup::start_proposal(std::string_view command, ProposalHandler handler) {
   urgent_proposal_time_ = get_cached_time();
   output_time_ = Instant::min();
-  append_proposal(command, std::move(handler));
+  return append_proposal(command, std::move(handler));
 }
 
 // Lets the next request share the messages and the disk writes of the next start_proposal(). Output
@@ -90,7 +116,7 @@ void HostedGroup::defer_output() {
   }
 }
 
-void HostedGroup::append_proposal(std::string_view command, ProposalHandler handler) {
+uint64_t HostedGroup::append_proposal(std::string_view command, ProposalHandler handler) {
   if (!is_leader()) {
     handler(std::unexpected(make_not_leader_error()));
   } else if (!prepare_to_store(command)) {
@@ -101,7 +127,9 @@ void HostedGroup::append_proposal(std::string_view command, ProposalHandler hand
   } else {
     proposals_.emplace_back(*index, get_cached_time(), std::move(handler));
     process_output_.schedule_last();
+    return *index;
   }
+  return 0;
 }
 
 Task<Status> HostedGroup::wait_for_read_round(bool is_urgent) {
@@ -125,6 +153,29 @@ Task<Status> HostedGroup::wait_for_read_round(bool is_urgent) {
     co_await output_processed_.wait();
   }
   co_return std::unexpected(make_not_leader_error());
+}
+
+// A follower reports only if it would answer an append of its leader.
+Result<TermReport> HostedGroup::report_term() const {
+  const ReplicaState& state = replica_.get_state();
+  const Leadership* const leadership = replica_.get_leadership();
+  if (is_installing() || !state.conflict.empty() || state.is_disk_damaged ||
+      get_known_generation() != get_own_generation() ||
+      (leadership != nullptr && !(is_leader() && leadership->has_ordinary_quorum()))) {
+    return make_error(ErrorCode::kUnavailable, "{} cannot confirm term {} of group {}",
+                      context_.address, get_term(), id_);
+  }
+  TermReport report{
+      .term = get_term(), .boot_nonce = state.boot_nonce, .is_leader = leadership != nullptr};
+  if (leadership != nullptr) {
+    report.required_follower_count = get_quorum_size(get_configuration()) - 1;
+    for (const FollowerProgress& follower : leadership->get_followers()) {
+      if (follower.counts_in_quorum()) {
+        report.follower_nonces.push_back(follower.boot_nonce);
+      }
+    }
+  }
+  return report;
 }
 
 Task<Status> HostedGroup::transfer_leadership(Address target) {
@@ -206,7 +257,7 @@ proto::ReplicaReport HostedGroup::make_report() const {
                                                 : list_recovery_members(state.log),
                     RepeatedFieldBackInserter(report.mutable_recovery_members()));
   report.set_conflict(state.conflict);
-  report.set_is_rolled_back(state.is_rolled_back);
+  report.set_is_rolled_back(get_rollback_cause() != kNoRollback);
   report.set_is_provisional(state_machine_.is_provisional());
   report.set_is_inactive(is_inactive());
   if (has_unrecorded_generation()) {

@@ -57,6 +57,7 @@ Leadership::Leadership(ReplicaState& state, const Election& election, Election::
       follower.is_trusted = true;
       follower.admission_index = first_index_;
     } else if (election.is_declared_lost(follower.member.replica_id())) {
+      follower.is_declared_lost = true;
       follower.silence_duration = state_.options.vacancy_timeout;
     }
   }
@@ -124,6 +125,7 @@ void Leadership::adopt_boot(FollowerProgress& follower, const MessageHeader& hea
               .replica_id = header.replica_id,
               .boot_nonce = header.boot_nonce,
               .is_trusted = !header.is_recovering,
+              .is_declared_lost = follower.is_declared_lost,
               .next_index = follower.next_index};
   if (header.is_recovering) {
     follower.admission_index = append_entry(EntryType::kNoOp);
@@ -137,27 +139,24 @@ void Leadership::set_durable_index(uint64_t index, Instant now) {
 
 template <typename T>
 T Leadership::get_quorum_value(T FollowerProgress::* field, T own_value) const {
-  const auto get_nth_highest = [&](size_t count, bool includes_all_members) {
-    boost::container::small_vector<T, kTypicalMemberCount> values;
-    if (includes_all_members || is_self_trusted_) {
-      values.push_back(own_value);
-    }
-    for (const FollowerProgress& follower : followers_) {
-      if (includes_all_members || follower.counts_in_quorum() ||
-          (counts_replacements_ && follower.is_trusted &&
-           follower.member.role() == proto::ROLE_REPLACEMENT)) {
-        values.push_back(follower.*field);
-      }
-    }
-    std::ranges::sort(values, std::greater());
-    return values.size() < count ? T() : values[count - 1];
-  };
-  if (counts_replacements_) {
-    return std::min(own_value, get_nth_highest(min_copy_count_, false));
+  boost::container::small_vector<T, kTypicalMemberCount> values;
+  if (is_self_trusted_) {
+    values.push_back(own_value);
   }
-  const T value = get_nth_highest(quorum_size_, false);
-  return min_copy_count_ == quorum_size_ ? value
-                                         : std::min(value, get_nth_highest(min_copy_count_, true));
+  T lowest_voter_value = own_value;
+  for (const FollowerProgress& follower : followers_) {
+    if (follower.counts_in_quorum() || (counts_replacements_ && follower.is_trusted &&
+                                        follower.member.role() == proto::ROLE_REPLACEMENT)) {
+      values.push_back(follower.*field);
+    }
+    if (counts_replacements_ && is_voter(follower.member) && !follower.is_declared_lost) {
+      lowest_voter_value =
+          std::min(lowest_voter_value, follower.counts_in_quorum() ? follower.*field : T());
+    }
+  }
+  std::ranges::sort(values, std::greater());
+  const T value = values.size() < quorum_size_ ? T() : values[quorum_size_ - 1];
+  return counts_replacements_ ? std::min(value, lowest_voter_value) : value;
 }
 
 // An entry of an earlier term commits only together with one of this term. No entry commits before
@@ -169,6 +168,9 @@ uint64_t Leadership::get_min_commit_index() const {
 
 void Leadership::update_quorum_state(Instant now) {
   if (counts_replacements_) {
+    for (FollowerProgress& follower : followers_) {
+      follower.is_declared_lost &= !follower.counts_in_quorum();
+    }
     const size_t count = std::ranges::count_if(followers_, &FollowerProgress::counts_in_quorum);
     counts_replacements_ = count + 1 < quorum_size_;
   }
@@ -215,7 +217,7 @@ void Leadership::select_eager_followers() {
         std::min(follower->confirmed_read_round, confirmed_read_round_), follower->is_eager);
   });
   const bool is_self_in_quorum = durable_index_ >= state_.commit_index;
-  const size_t eager_count = min_copy_count_ - (is_self_in_quorum ? 1 : 0);
+  const size_t eager_count = quorum_size_ - (is_self_in_quorum ? 1 : 0);
   for (size_t rank = 0; rank < ranking.size(); ++rank) {
     ranking[rank]->is_eager = rank < eager_count;
   }

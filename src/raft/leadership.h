@@ -43,6 +43,9 @@ class Leadership {
   uint64_t request_read_round();
   uint64_t get_confirmed_read_round() const { return confirmed_read_round_; }
 
+  // Whether a quorum is this replica and any get_quorum_size() - 1 followers that count in quorums.
+  bool has_ordinary_quorum() const { return is_self_trusted_ && !counts_replacements_; }
+
   void handle_response(const Message& message, Instant now);
 
   // Records that the leader's own log is durable up to `index`.
@@ -79,7 +82,7 @@ class Leadership {
     return quorum_time_ + 2 * state_.options.election_timeout + state_.get_idle_extension();
   }
 
-  // Returns the highest `field` that a quorum, and `min_copy_count_` members, have reached.
+  // Returns the highest `field` that a quorum has reached.
   template <typename T>
   T get_quorum_value(T FollowerProgress::* field, T own_value) const;
 
@@ -95,10 +98,9 @@ class Leadership {
   void advance_transfer(Instant now, std::vector<Message>& messages);
 
   ReplicaState& state_;
-  // These four follow the last configuration.
+  // These three follow the last configuration.
   std::vector<FollowerProgress> followers_;
   size_t quorum_size_ = 0;
-  size_t min_copy_count_ = 0;
   bool has_unconfirmed_removal_ = false;
 
   uint64_t first_index_;
@@ -106,8 +108,8 @@ class Leadership {
   uint64_t durable_index_ = 0;
   bool is_self_trusted_;
   // True from an election that replacements completed until the trusted voters form a quorum. A
-  // quorum is then a trusted majority of the members that includes the leader, and commits no
-  // command: a later election would ignore the copies on replacements.
+  // quorum then consists of trusted members that include every voter that was not declared lost. It
+  // commits no command: a later election would ignore the copies on replacements.
   bool counts_replacements_;
   uint64_t read_round_ = 0;
   uint64_t confirmed_read_round_ = 0;

@@ -67,6 +67,10 @@ Result<uint64_t> Leadership::remove_member(const std::string& address) {
   proto::Configuration configuration = state_.log.get_configuration();
   auto& members = *configuration.mutable_members();
   members.erase(std::ranges::find(members, address, &proto::Member::address));
+  if (count_voters(configuration) < get_quorum_size(configuration)) {
+    return make_error(ErrorCode::kBusy, "{} voters would remain without {}, and a quorum needs {}",
+                      count_voters(configuration), address, get_quorum_size(configuration));
+  }
   return append_configuration(configuration);
 }
 
@@ -166,7 +170,6 @@ void Leadership::adopt_configuration() {
   }
   followers_ = std::move(followers);
   quorum_size_ = get_quorum_size(state_.log.get_configuration());
-  min_copy_count_ = get_min_copy_count(state_.log.get_configuration());
   has_unconfirmed_removal_ = find_unconfirmed_removal(state_.log) != nullptr;
 }
 
@@ -178,8 +181,7 @@ bool Leadership::may_vacate(const FollowerProgress& follower) const {
                                 return &other != &follower && other.counts_in_quorum() &&
                                        other.match_index >= state_.commit_index;
                               });
-  return !is_voter(follower.member) ||
-         2 * holder_count > count_voters(state_.log.get_configuration()) - 1;
+  return !is_voter(follower.member) || holder_count >= quorum_size_;
 }
 
 // A member is vacated if it stays silent, or if another replica answers at its address. Whichever

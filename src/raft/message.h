@@ -62,6 +62,12 @@ struct Conflict {};
 using MessageBody = std::variant<StaleTerm, VoteRequest, VoteResponse, AppendRequest,
                                  AppendResponse, TimeoutNow, Conflict>;
 
+// Why a replica's disk may be an old copy. Release 0.3.0 sends kOwnRollback for any cause.
+using RollbackCause = uint16_t;
+inline constexpr RollbackCause kNoRollback = 0;
+inline constexpr RollbackCause kOwnRollback = 1;
+inline constexpr RollbackCause kOtherGroupRollback = 2;  // Plus the number of that group.
+
 // Describes the sender.
 struct MessageHeader {
   uint64_t term = 0;
@@ -71,7 +77,7 @@ struct MessageHeader {
   uint8_t is_recovering = 0;
   // It has formed its group, and has never served. Release 0.2.0 reads this as `is_recovering`.
   uint8_t is_provisional = 0;
-  uint16_t is_rolled_back = 0;
+  RollbackCause rollback_cause = kNoRollback;
 };
 
 // What the recipient has measured about its link to the sender. Only timeouts depend on it.

@@ -89,7 +89,7 @@ void Replica::clear_position_limit() {
 }
 
 void Replica::receive_message(const Message& message, Instant now) {
-  if (message.header.is_rolled_back && state_.is_recovering) {
+  if (message.header.rollback_cause != kNoRollback && state_.is_recovering) {
     return;  // This disk may be the current one, which the sender would overwrite.
   }
   if (message.has_body<Conflict>()) {
@@ -149,7 +149,7 @@ void Replica::handle_append(const Message& message, Instant now) {
   phase_ = Phase::kNone;
   election_.reset();
   leader_address_ = message.peer;
-  state_.is_rolled_back = message.header.is_rolled_back;
+  state_.rollback_cause = message.header.rollback_cause;
   const auto& request = std::get<AppendRequest>(message.body);
   state_.is_idle = request.is_idle;
   election_timer_.record_leader_contact(message.link, state_.get_idle_extension(), now);
@@ -260,7 +260,7 @@ void Replica::discard_state(uint64_t removal_version) {
   state_.log = Log();
   state_.commit_index = written_index_ = replicated_index_ = 0;
   state_.is_recovering = true;
-  state_.is_rolled_back = false;
+  state_.rollback_cause = kNoRollback;
   leader_address_.clear();
   phase_ = Phase::kNone;
   election_.reset();

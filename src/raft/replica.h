@@ -84,7 +84,7 @@ class Replica {
 
   void set_confirmed_index(uint64_t index) { state_.log.retain_terms_from(index); }
   void set_disk_damaged(bool is_damaged) { state_.is_disk_damaged = is_damaged; }
-  void set_rolled_back(bool is_rolled_back) { state_.is_rolled_back = is_rolled_back; }
+  void set_rollback_cause(RollbackCause cause) { state_.rollback_cause = cause; }
 
   // Offers a checkpoint that the leader of `term` has sent. Returns true if it has replaced the
   // log: the driver must then restore it, and store it before the next Write.
@@ -109,7 +109,7 @@ class Replica {
   // A later generation replaces a history that was rolled back, and both histories of a conflict.
   void accept_new_generation() {
     state_.conflict.clear();
-    state_.is_rolled_back = false;
+    state_.rollback_cause = kNoRollback;
   }
 
   // Frees the applied entries that are written, except those kept for lagging followers.

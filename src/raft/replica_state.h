@@ -29,8 +29,8 @@ struct ReplicaState {
   // halted, so that neither history overwrites the other or decides what is garbage.
   std::string conflict;
 
-  // See Group::set_rolled_back(). A follower copies it from its leader.
-  bool is_rolled_back = false;
+  // See Group::set_rolled_back_group(). A follower copies it from its leader.
+  RollbackCause rollback_cause = kNoRollback;
 
   // An idle group has had no entry and no read barrier for some time, so no gateway uses it. Its
   // heartbeat interval and its timeouts are longer. A follower copies this from its leader.
@@ -46,8 +46,7 @@ struct ReplicaState {
             .header = {.term = hard_state.term(),
                        .replica_id = hard_state.replica_id(),
                        .boot_nonce = boot_nonce,
-                       .is_recovering = is_recovering,
-                       .is_rolled_back = is_rolled_back},
+                       .is_recovering = is_recovering},
             .body = body};
   }
 };

@@ -76,7 +76,7 @@ bool proves_abandonment(const ReplicaReport& other, const ReplicaReport& replica
          (replica_id == 0 || has_same_generation || continues_history(other, replica));
 }
 
-bool proves_unserved_fork(const ReplicaReport& other, const ReplicaReport& replica) {
+bool supersedes_layout(const ReplicaReport& other, const ReplicaReport& replica) {
   const bool shares_term = std::ranges::any_of(replica.term_starts(), [&](const auto& start) {
     return !other.term_starts().empty() && other.term_starts(0).index() <= start.index() &&
            (start.index() <= replica.confirmed_index() || replica.confirmed_index() == 0) &&
@@ -85,9 +85,15 @@ bool proves_unserved_fork(const ReplicaReport& other, const ReplicaReport& repli
   return shares_term && other.conflict().empty() && !other.is_rolled_back() &&
          !other.is_inactive() &&
          other.configuration().target_version() > replica.configuration().target_version() &&
-         !holds_entry_of(other, replica, replica.commit_index()) &&
          !holds_entry_of(replica, other, other.commit_index()) &&
          holds_entry_of(other, replica, replica.confirmed_index());
+}
+
+bool proves_unserved_fork(const ReplicaReport& other, const ReplicaReport& replica) {
+  return supersedes_layout(other, replica) &&
+         !holds_entry_of(other, replica,
+                         replica.last_term() >= other.last_term() ? replica.last_index()
+                                                                  : replica.commit_index());
 }
 
 }  // namespace caldera::raft

@@ -20,8 +20,12 @@ bool proves_removal(const proto::ReplicaReport& other, const proto::ReplicaRepor
 // a history that continues that of the predecessor without it, or another start of that generation.
 bool proves_abandonment(const proto::ReplicaReport& other, const proto::ReplicaReport& replica);
 
-// Whether `replica` has left the history of `other` under an earlier layout, and has served nothing
-// since.
+// Whether `other` has a newer layout, a committed entry that `replica` lacks, and every entry that
+// `replica` has served. No leader can then need a request of `replica`.
+bool supersedes_layout(const proto::ReplicaReport& other, const proto::ReplicaReport& replica);
+
+// Whether, in addition, `replica` has committed another entry, or would outrank `other` in an
+// election.
 bool proves_unserved_fork(const proto::ReplicaReport& other, const proto::ReplicaReport& replica);
 
 }  // namespace caldera::raft

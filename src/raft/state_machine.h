@@ -51,10 +51,6 @@ class StateMachine {
   // since the last checkpoint are applied again, to the restored state.
   virtual std::string apply(uint64_t index, std::string_view command) = 0;
 
-  // May precede apply(), if this replica already had that command at `time`. No result may depend
-  // on it.
-  virtual void record_arrival_time(Instant /*time*/) {}
-
   // Must be cheap: it copies references, not contents.
   virtual std::unique_ptr<Checkpoint> capture_checkpoint() = 0;
 

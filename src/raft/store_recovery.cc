@@ -10,11 +10,6 @@ namespace {
 constexpr GroupId kClusterGroup = 0;
 constexpr size_t kBlobsPerGroup = 2;
 
-template <typename T>
-bool is_unreadable(const Result<T>& result) {
-  return has_error(result, ErrorCode::kCorrupt) || has_error(result, ErrorCode::kIo);
-}
-
 // Returns the checkpoint that replaces a damaged log. Its `was_damaged` keeps the cluster group
 // from forming again, and the cluster group records which shards have formed.
 wal::Checkpoint make_damage_checkpoint() {
@@ -72,7 +67,7 @@ Task<Status> Store::recover_groups() {
   CO_RETURN_IF_ERROR(co_await load_checkpoint());
   const Result<wal::ReplayOutcome> outcome = co_await log_->replay(
       [this](wal::LogPosition, ByteSpan record) { return replay_record(record); });
-  if (is_unreadable(outcome)) {
+  if (has_error(outcome, ErrorCode::kCorrupt)) {
     damage_ = outcome.error();
     for (auto& [id, group] : groups_) {
       group = {.stored = {.state = {.hard_state = group.stored.state.hard_state}}};
@@ -109,7 +104,7 @@ Task<Status> Store::load_checkpoint() {
   for (const proto::CheckpointHeader::Group& description : header.groups()) {
     GroupRecord& group = groups_[description.id()];
     const Status status = co_await load_group(group, description.prefix(), blobs[0], blobs[1]);
-    if (is_unreadable(status)) {
+    if (has_error(status, ErrorCode::kCorrupt)) {
       damage_ = status.error();
       group = {.is_checkpoint_lost = true};
     } else {

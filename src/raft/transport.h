@@ -22,6 +22,8 @@ class TransportClient {
   virtual proto::ReplicaReport make_report() const = 0;
   virtual void declare_lost(const proto::LostReplicas& replicas) = 0;
   virtual void abandon_provisional_formation() = 0;
+  // Whether the replica has entries, and no leader has reported a rollback of them.
+  virtual bool has_log_without_rollback() const = 0;
 };
 
 // Carries the messages of all groups of a Host: one batch for each peer and loop iteration.

@@ -294,8 +294,7 @@ FrameHeader ClientConnection::prepare_request(RawMethod method, uint64_t request
   return {.method_id = method.id,
           .request_id = request_id,
           .lane = lane_,
-          .newest_format_version =
-              static_cast<uint16_t>(is_bulk_lane(lane_) ? 0 : kNewestFormatVersion)};
+          .newest_format_version = kNewestFormatVersion};
 }
 
 bool ClientConnection::can_write() const {

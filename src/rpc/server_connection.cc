@@ -12,16 +12,14 @@ constexpr size_t kMaxExemptRequestSize = 4 * kKiB;
 const Counter kRequestsRejected("rpc_requests_rejected");
 const Counter kRequestsDenied("rpc_requests_denied");
 
-// A command of an earlier release lacks the safety checks that the cluster's format needs.
-Status check_caller_format(const FrameHeader& header, FormatVersion cluster_version) {
-  if (is_bulk_lane(header.lane) ||
-      cluster_version <= std::max<FormatVersion>(header.newest_format_version, kFormatVersion2)) {
+Status check_caller_format(const FrameHeader& header, FormatVersion required_version) {
+  if (is_bulk_lane(header.lane) || header.newest_format_version >= required_version) {
     return {};
   }
   return make_error(ErrorCode::kUnsupported,
-                    "the cluster has format version {}, which the caller's release does not "
-                    "support: install a newer release",
-                    cluster_version);
+                    "the caller's release does not support format version {}: install a newer "
+                    "release",
+                    required_version);
 }
 
 }  // namespace
@@ -203,11 +201,13 @@ Result<ServedMethod*> ServerConnection::find_method(uint16_t method_id) {
   ServedMethod* const method = server_.methods[method_id].get();
   const Role role = responder_context_->caller_role;
   if ((method->caller_roles & to_role_set(role)) != 0) {
-    if (server_.options.get_format_version && method->caller_roles == kPrivilegedRoles &&
-        role != Role::kMetadata) {
-      RETURN_IF_ERROR(
-          check_caller_format(reader_.get_header(), server_.options.get_format_version()));
-    }
+    // A command of an earlier release lacks the safety checks that the cluster's format needs.
+    // Releases before 0.3.0 are not supported as peers at all.
+    const bool is_command = server_.options.get_format_version &&
+                            method->caller_roles == kPrivilegedRoles && role != Role::kMetadata;
+    const FormatVersion cluster_version = is_command ? server_.options.get_format_version() : 0;
+    RETURN_IF_ERROR(
+        check_caller_format(reader_.get_header(), std::max(cluster_version, kFormatVersion3)));
     return method;
   }
   kRequestsDenied.add();

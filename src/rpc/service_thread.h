@@ -30,6 +30,7 @@ class ServiceThread {
   }
 
   EventLoop& get_loop() const { return *loop_; }
+  Service& get_service() const { return *service_; }
 
   // Returns after Service::stop(). The service then exists, but no longer runs.
   void stop_loop() {

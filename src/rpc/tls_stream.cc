@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "rpc/error_details.h"
+#include "runtime/uring/socket_stream.h"
 
 namespace caldera::rpc {
 namespace {
@@ -37,7 +38,10 @@ Error take_read_error() {
 
 TlsStream::TlsStream(SSL_CTX& context, Side side, std::unique_ptr<Stream> transport,
                      std::shared_ptr<TlsPeers> peers, const std::optional<std::string>& peer_host)
-    : transport_(std::move(transport)), ssl_(SSL_new(&context)), peers_(std::move(peers)) {
+    : transport_(std::move(transport)),
+      socket_(dynamic_cast<uring::SocketStream*>(transport_.get())),
+      ssl_(SSL_new(&context)),
+      peers_(std::move(peers)) {
   BIO* bio = BIO_new(get_bio_method());
   CALDERA_ASSERT(ssl_ != nullptr && bio != nullptr);
   BIO_set_data(bio, this);
@@ -61,10 +65,18 @@ TlsStream::TlsStream(SSL_CTX& context, Side side, std::unique_ptr<Stream> transp
 
 TlsStream::TlsStream(SslPointer ssl, uint64_t record_count, std::unique_ptr<Stream> transport)
     : transport_(std::move(transport)),
+      socket_(dynamic_cast<uring::SocketStream*>(transport_.get())),
       ssl_(std::move(ssl)),
       is_established_(true),
       record_count_(record_count) {
   BIO_set_data(SSL_get_rbio(ssl_.get()), this);
+}
+
+TlsStream::~TlsStream() {
+  if (worker_access_) {
+    const std::scoped_lock lock(worker_access_->mutex);
+    worker_access_->stream = nullptr;
+  }
 }
 
 const BIO_METHOD* TlsStream::get_bio_method() {
@@ -77,8 +89,12 @@ const BIO_METHOD* TlsStream::get_bio_method() {
       return *read_count > 0 ? 1 : 0;
     });
     BIO_meth_set_write_ex(result, [](BIO* bio, const char* data, size_t length, size_t* written) {
-      Stream& transport = *static_cast<TlsStream*>(BIO_get_data(bio))->transport_;
-      copy_bytes(to_bytes({data, length}), transport.append_output(length));
+      const auto& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
+      if (stream.worker_output_ != nullptr) {
+        stream.worker_output_->append(data, length);
+      } else {
+        copy_bytes(to_bytes({data, length}), stream.transport_->append_output(length));
+      }
       *written = length;
       return 1;
     });
@@ -102,6 +118,10 @@ Result<size_t> TlsStream::receive_bytes(MutableByteSpan destination) {
       }
     }
     needs_input_ = false;
+    std::unique_lock<std::mutex> lock;
+    if (worker_access_) {
+      lock = std::unique_lock(worker_access_->mutex);
+    }
     if (SSL_read_ex(ssl_.get(), destination.data(), destination.size(), &byte_count) == 1) {
       may_hold_plaintext_ = byte_count == destination.size();
       return byte_count;
@@ -240,13 +260,26 @@ void TlsStream::send_output() {
     return;
   }
   const auto has_plaintext = [this] { return get_output().get_size() > 0 && !failure_; };
+  if (socket_ != nullptr && has_plaintext()) {
+    if (socket_->get_queued_bytes() == 0 && socket_->should_offload(get_output().get_size())) {
+      socket_->offload_output(get_output(), create_encoder());
+      output_progress_.notify_all();
+    }
+    // Records must be encrypted in the order of their sends.
+    if (socket_->has_offloaded_output()) {
+      if (has_plaintext()) {
+        output_resumer_.spawn(resume_output_when_writable(0));
+      }
+      return;
+    }
+  }
   while (has_plaintext() && transport_->get_queued_bytes() < kMaxTransportQueueBytes) {
     encrypt_record();
   }
-  transport_->flush();
+  socket_ != nullptr ? socket_->flush_inline() : transport_->flush();
   output_progress_.notify_all();
   if (has_plaintext()) {
-    output_resumer_.spawn(resume_output_when_writable());
+    output_resumer_.spawn(resume_output_when_writable(kMaxTransportQueueBytes / 2));
   }
 }
 
@@ -261,16 +294,60 @@ void TlsStream::encrypt_record() {
   } else {
     plaintext.remove_prefix(record_size);
   }
-  size_t written = 0;
-  if (SSL_write_ex(ssl_.get(), record.data(), record_size, &written) != 1 ||
-      (++record_count_ % kRecordsPerKey == 0 && !update_key(ssl_.get()))) {
+  if (!write_record(record.get_bytes().first(record_size))) {
     abort_stream(take_openssl_error(ErrorCode::kUnavailable, "TLS write failed").error());
   }
 }
 
-Task<> TlsStream::resume_output_when_writable() {
+bool TlsStream::write_record(ByteSpan record) {
+  size_t written = 0;
+  return SSL_write_ex(ssl_.get(), record.data(), record.size(), &written) == 1 &&
+         (++record_count_ % kRecordsPerKey != 0 || update_key(ssl_.get()));
+}
+
+TlsStream::Encoder TlsStream::create_encoder() {
+  if (!worker_access_) {
+    worker_access_ = std::make_shared<WorkerAccess>();
+    worker_access_->stream = this;
+  }
+  return std::bind_front(encrypt_on_worker, worker_access_);
+}
+
+// It takes the lock for each record, so that the stream's thread can read in between.
+bool TlsStream::encrypt_on_worker(const std::shared_ptr<WorkerAccess>& access,
+                                  std::span<const Buffer> plaintext, std::string& ciphertext) {
+  const auto encrypt = [&](ByteSpan record) {
+    const std::scoped_lock lock(access->mutex);
+    if (access->stream == nullptr) {
+      return false;
+    }
+    access->stream->worker_output_ = &ciphertext;
+    const bool is_written = access->stream->write_record(record);
+    access->stream->worker_output_ = nullptr;
+    return is_written;
+  };
+  std::array<std::byte, kRecordSize> gathered;  // NOLINT(*-member-init)
+  size_t gathered_size = 0;
+  for (const Buffer& buffer : plaintext) {
+    for (ByteSpan rest = buffer.get_bytes(); !rest.empty();) {
+      ByteSpan record = rest.first(std::min(rest.size(), kRecordSize - gathered_size));
+      rest = rest.subspan(record.size());
+      if (record.size() < kRecordSize) {
+        copy_bytes(record, std::span(gathered).subspan(gathered_size));
+        gathered_size = (gathered_size + record.size()) % kRecordSize;
+        record = gathered;
+      }
+      if (gathered_size == 0 && !encrypt(record)) {
+        return false;
+      }
+    }
+  }
+  return gathered_size == 0 || encrypt(std::span(gathered).first(gathered_size));
+}
+
+Task<> TlsStream::resume_output_when_writable(size_t queued_bytes_limit) {
   co_await yield_to_loop();
-  co_await transport_->wait_writable(kMaxTransportQueueBytes / 2);
+  co_await transport_->wait_writable(queued_bytes_limit);
   if (transport_->get_queued_bytes() >= kMaxTransportQueueBytes) {
     set_failure({ErrorCode::kUnavailable, "the connection failed while sending"});
   } else {

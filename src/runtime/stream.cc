@@ -12,6 +12,9 @@ namespace {
 // Smaller reads go through the input buffer, so that they share a system call.
 constexpr size_t kMinUnbufferedReadSize = 16 * kKiB;
 
+// Input that starts within this many bytes of its buffer, such as after a header, is not moved.
+constexpr size_t kMaxInputOffset = 16 * kKiB;
+
 Task<Status> end_output_and_discard_input(Stream& stream) {
   co_await stream.end_output();
   while (true) {
@@ -27,18 +30,24 @@ Task<Status> end_output_and_discard_input(Stream& stream) {
 
 Result<ByteSpan> Stream::fill_input(size_t min_size) {
   CALDERA_ASSERT(min_size <= kMaxPeekSize);
+  size_t offset = 0;
   if (input_.empty()) {
     input_buffer_ = Buffer::allocate_pooled();
-  } else if (input_.data() != input_buffer_.data()) {
-    std::memmove(input_buffer_.data(), input_.data(), input_.size());
+  } else {
+    offset = input_.data() - input_buffer_.data();
+    if (offset > std::min(kMaxInputOffset, kMaxPeekSize - min_size)) {
+      std::memmove(input_buffer_.data(), input_.data(), input_.size());
+      offset = 0;
+    }
   }
+  const MutableByteSpan space = input_buffer_.get_bytes().subspan(offset);
   size_t size = input_.size();
   Result<size_t> byte_count;
   do {
-    byte_count = receive_bytes(input_buffer_.get_bytes().subspan(size));
+    byte_count = receive_bytes(space.subspan(size));
     size += byte_count.value_or(0);
   } while (size < min_size && byte_count.value_or(0) > 0);
-  input_ = input_buffer_.get_bytes().first(size);
+  input_ = space.first(size);
   consume_input(0);  // Releases an empty buffer.
   RETURN_IF_ERROR(std::move(byte_count));
   return input_;

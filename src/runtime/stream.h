@@ -95,6 +95,9 @@ class Stream {
   enum class PeerState { kOpen, kOutputEnded, kClosed };
   virtual PeerState get_peer_state() const { return PeerState::kOpen; }
 
+  // Whether the peer's host has ended or reset the stream. A timeout does not count.
+  virtual bool is_closed_by_peer() const { return get_peer_state() != PeerState::kOpen; }
+
   // The number of sent packets that the host has had to retransmit, if it is known.
   virtual uint32_t count_lost_packets() const { return 0; }
 

@@ -33,7 +33,8 @@ void AppendHandler::run() {
   const SpaceReport report = make_space_report(store_.get_space());
   auto append = pending_.begin();
   for (; append != pending_.end() && append->end <= log.get_durable_end(); ++append) {
-    append->responder.send_response({.body = get_record_bytes(report)});
+    append->responder.send_response(
+        {.body = get_record_bytes(report), .payload = {&reply_payload_, 1}});
     kAppendStage.add(get_cached_time() - append->start_time);
   }
   for (; append != pending_.end() && !log.get_status(); ++append) {

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "protocol/incarnation.h"
 #include "rpc/responder.h"
 #include "storage/fragment_store.h"
 
@@ -10,7 +11,8 @@ namespace caldera::storage {
 // Serves methods::kAppend: copies a request into the log, and replies once the log is durable.
 class AppendHandler final : private Runnable {
  public:
-  explicit AppendHandler(FragmentStore& store) : store_(store) {}
+  AppendHandler(FragmentStore& store, Incarnation incarnation)
+      : store_(store), reply_payload_(Buffer::copy_from(get_record_bytes(incarnation))) {}
 
   void handle_request(const rpc::IncomingMessage& request, rpc::Responder responder);
 
@@ -29,6 +31,7 @@ class AppendHandler final : private Runnable {
   void run() override;
 
   FragmentStore& store_;
+  Buffer reply_payload_;
   AppendMessage message_;               // Reused by accept_request().
   std::vector<PendingAppend> pending_;  // In log order.
 };

@@ -8,6 +8,12 @@ std::string encode_cluster_records(const StoreState& state, bool stores_revocati
   for (const auto& [group, position] : state.index.get_history_positions()) {
     records += encode_history_record(group, position);
   }
+  if (std::max(state.cluster_format_version, state.log->get_format_version()) >= kFormatVersion4) {
+    for (const auto& [group, commits] : state.index.get_witnessed_commits()) {
+      records += encode_commits_prefix(group, commits);
+      records += to_string_view(commits.entries.get_bytes());
+    }
+  }
   if (stores_revocations) {
     records += encode_revocation_record(state.revocations);
   }

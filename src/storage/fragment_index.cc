@@ -97,6 +97,23 @@ uint64_t FragmentIndex::get_history_position(ShardId group) const {
 
 void FragmentIndex::raise_history_position(ShardId group, uint64_t position) {
   history_positions_[group] = std::max(get_history_position(group), position);
+  if (const auto entry = witnessed_commits_.find(group);
+      entry != witnessed_commits_.end() &&
+      entry->second.header.last_position <= get_history_position(group)) {
+    entry->second = {{.fence_position = entry->second.header.fence_position}};
+  }
+}
+
+WitnessedCommits FragmentIndex::get_witnessed_commits(ShardId group) const {
+  const auto entry = witnessed_commits_.find(group);
+  return entry == witnessed_commits_.end() ? WitnessedCommits() : entry->second;
+}
+
+void FragmentIndex::merge_witnessed_commits(ShardId group, const WitnessedCommits& commits) {
+  witnessed_commits_[group].merge(commits);
+  if (commits.header.base_position != 0) {
+    raise_history_position(group, commits.header.base_position);
+  }
 }
 
 void FragmentIndex::infer_history_positions() {

@@ -6,6 +6,7 @@
 
 #include "base/hash_map.h"
 #include "protocol/storage_methods.h"
+#include "protocol/witnessed_commits.h"
 #include "storage/fragment_table.h"
 #include "wal/zone_table.h"
 
@@ -84,7 +85,18 @@ class FragmentIndex {
   const std::map<ShardId, uint64_t>& get_history_positions() const { return history_positions_; }
   uint64_t get_history_position(ShardId group) const;
   void raise_history_position(ShardId group, uint64_t position);
-  void clear_history_positions() { history_positions_.clear(); }
+  void clear_history_positions() {
+    history_positions_.clear();
+    witnessed_commits_.clear();
+  }
+
+  // A group keeps only its fence once its position includes the commits.
+  const std::map<ShardId, WitnessedCommits>& get_witnessed_commits() const {
+    return witnessed_commits_;
+  }
+  WitnessedCommits get_witnessed_commits(ShardId group) const;
+  // Also raises the position to their base, which covers the commits that they replace.
+  void merge_witnessed_commits(ShardId group, const WitnessedCommits& commits);
 
   // Gives each shard without a position, as after release 0.1.0, that of its newest session here.
   void infer_history_positions();
@@ -107,6 +119,7 @@ class FragmentIndex {
   SegmentTable segments_;
   HashMap<uint64_t, uint64_t> live_bytes_by_zone_;
   std::map<ShardId, uint64_t> history_positions_;
+  std::map<ShardId, WitnessedCommits> witnessed_commits_;
   uint64_t used_bytes_ = 0;
   uint64_t extent_count_ = 0;
 };

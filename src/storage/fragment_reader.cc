@@ -37,6 +37,8 @@ SegmentSelection select_extents(const FragmentId& id, const SegmentFragment& seg
   return selection;
 }
 
+}  // namespace
+
 Status verify_extents(std::span<const LocatedExtent> extents, ByteSpan data) {
   for (const auto& [extent, position] : extents) {
     if (compute_checksum(data.first(extent.length)) != extent.checksum) {
@@ -47,8 +49,6 @@ Status verify_extents(std::span<const LocatedExtent> extents, ByteSpan data) {
   }
   return {};
 }
-
-}  // namespace
 
 Status validate_ranges(const FragmentId& id, uint32_t fragment_length,
                        std::span<const ByteRange> ranges) {

@@ -12,6 +12,9 @@ namespace caldera::storage {
 Status validate_ranges(const FragmentId& id, uint32_t fragment_length,
                        std::span<const ByteRange> ranges);
 
+// Checks the concatenated `data` of segment extents. Fails with kCorrupt.
+Status verify_extents(std::span<const LocatedExtent> extents, ByteSpan data);
+
 // Checks whole rows of a chunk fragment. Fails with kCorrupt.
 Status verify_rows(const FragmentId& id, ByteSpan rows, uint32_t seed, uint32_t first_row_index);
 

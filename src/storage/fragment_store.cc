@@ -306,6 +306,24 @@ Task<Status> FragmentStore::store_history_position(ShardId group, uint64_t posit
   co_return co_await state_->log->wait_until_durable(state_->log->get_end());
 }
 
+Status FragmentStore::append_witnessed_commits(ShardId group, const WitnessedCommits& commits) {
+  // Small commits share the page that a history record takes anyway.
+  if (commits.entries.size() >
+      wal::kPageSize / 2 + state_->get_space_state().get_available_bytes(proto::SPACE_CLASS_USER)) {
+    return make_error(ErrorCode::kNoSpace, "node {} has no space for {} bytes of commits",
+                      state_->identity.node, commits.entries.size());
+  }
+  if (get_format_version() >= kFormatVersion4) {
+    const std::string prefix = encode_commits_prefix(group, commits);
+    RETURN_IF_ERROR(state_->log->append({{to_bytes(prefix)}}, commits.entries.get_bytes()));
+    cleaner_.notify_change();
+  }
+  // The copy does not pin a receive buffer.
+  state_->index.merge_witnessed_commits(
+      group, {commits.header, Buffer::copy_from(commits.entries.get_bytes())});
+  return {};
+}
+
 Task<Status> FragmentStore::store_identity(NodeIdentity identity) {
   if (state_->index.get_fragment_count() == 0) {
     state_->index.clear_history_positions();

@@ -95,6 +95,10 @@ class FragmentStore {
   // `is_urgent`, the record waits briefly to share the flush of an append.
   Task<Status> store_history_position(ShardId group, uint64_t position, bool is_urgent);
 
+  // Merges `commits` into the index. They are durable with the log's next write, from format
+  // version 4 on. Fails with kNoSpace if they are large, and an append of their size would.
+  Status append_witnessed_commits(ShardId group, const WitnessedCommits& commits);
+
   // Writes a checkpoint unless the disk has all of `revocations`.
   Task<Status> store_revocations(Revocations revocations);
   const Revocations& get_revocations() const { return state_->durable_revocations; }

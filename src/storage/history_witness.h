@@ -8,8 +8,13 @@ namespace caldera::storage {
 
 // Durably stores the position of `claim`, if the claim covers the one that is stored. Only then may
 // the sender's garbage verdicts be executed. Fails with kPermissionDenied for another cluster.
-// `is_urgent` means that acknowledgements of writes wait for the response.
-Task<Result<proto::ClaimResponse>> evaluate_claim(FragmentStore& store, proto::HistoryClaim claim,
-                                                  bool is_urgent = false);
+Task<Result<proto::ClaimResponse>> evaluate_claim(FragmentStore& store, proto::HistoryClaim claim);
+
+// Serves methods::kClaimHistory, whose `payload` is empty or has WitnessedCommits. It stores their
+// fence, and with an accepted claim their entries, unless they are fenced or the disk is full. The
+// reply has the stored commits, with their entries only if the claim has no position.
+Task<Result<rpc::Reply<proto::ClaimResponse>>> answer_claim(FragmentStore& store,
+                                                            proto::HistoryClaim claim,
+                                                            Buffer payload);
 
 }  // namespace caldera::storage

@@ -219,11 +219,11 @@ Task<Status> LogCleaner::relocate_zones(HashSet<uint64_t> zones) {
   co_return Status();
 }
 
-// Copies the data with its original checksums, so any damage stays detectable.
+// The copy replaces the original, so it must not be the result of a wrong read.
 Task<Status> LogCleaner::relocate_extents(std::span<const LocatedExtent> extents) {
   const Result<Buffer> data = co_await FragmentReader(state_).read_log_extents(
       extents, state_.pacer.get_cleaning_priority());
-  if (!data) {
+  if (!data || !verify_extents(extents, data->get_bytes())) {
     co_return co_await relocate_readable_extents(extents);
   }
   std::vector<AppendExtent> survivors;
@@ -246,8 +246,8 @@ Task<Status> LogCleaner::relocate_extents(std::span<const LocatedExtent> extents
   co_return co_await state_.log->wait_until_durable(state_.log->get_end());
 }
 
-// Bisects `extents`, which could not be read together. An unreadable extent stays in place, because
-// its other sectors may be needed, and the error may be transient.
+// Bisects `extents`, which could not be read together. An unreadable or damaged extent stays in
+// place, because its other sectors may be needed, and the error may be transient.
 Task<Status> LogCleaner::relocate_readable_extents(std::span<const LocatedExtent> extents) {
   if (extents.size() > 1) {
     CO_RETURN_IF_ERROR(co_await relocate_extents(extents.first(extents.size() / 2)));

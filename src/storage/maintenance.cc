@@ -5,10 +5,12 @@
 namespace caldera::storage {
 
 Maintenance::Maintenance(FragmentStore& store, ClusterClient& cluster,
-                         const StorageOptions& options, bool may_lack_fragments)
+                         const StorageOptions& options, Incarnation incarnation,
+                         bool may_lack_fragments)
     : store_(store),
       cluster_(cluster),
       reconcile_options_(options.reconcile),
+      incarnation_(incarnation),
       scrubber_(store, cluster.get_runtime().random, options.scrub),
       sweeper_(store, cluster, options.sweep),
       may_lack_fragments_(may_lack_fragments),
@@ -45,6 +47,7 @@ void Maintenance::track_shards() {
   for (size_t count = 0; count < shards.size(); ++count) {
     const ShardId shard = shards[(first_index + count) % shards.size()];
     reconcilers_.try_emplace(shard, store_, cluster_, shard, reconcile_options_, pass_slot_,
+                             incarnation_,
                              may_lack_fragments_ || may_overlook_shards_ || has_untracked_damage_);
   }
   may_lack_fragments_ = false;

@@ -13,7 +13,7 @@ class Maintenance {
  public:
   // `may_lack_fragments` must be true unless the node has never acknowledged a write.
   Maintenance(FragmentStore& store, ClusterClient& cluster, const StorageOptions& options,
-              bool may_lack_fragments);
+              Incarnation incarnation, bool may_lack_fragments);
   ~Maintenance();
 
   // Starts to reconcile with the shards that are new in the cluster's view.
@@ -38,6 +38,7 @@ class Maintenance {
   FragmentStore& store_;
   ClusterClient& cluster_;
   ReconcileOptions reconcile_options_;
+  Incarnation incarnation_;
   Scrubber scrubber_;
   Sweeper sweeper_;
   // Whether a shard without a Reconciler may reference a fragment that the node has lost.

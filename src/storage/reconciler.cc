@@ -25,12 +25,14 @@ constexpr Duration kViewPropagationTime = 2s;
 }  // namespace
 
 Reconciler::Reconciler(const FragmentStore& store, ClusterClient& cluster, ShardId shard,
-                       ReconcileOptions options, Semaphore& pass_slot, bool may_lack_fragments)
+                       ReconcileOptions options, Semaphore& pass_slot, Incarnation incarnation,
+                       bool may_lack_fragments)
     : store_(store),
       cluster_(cluster),
       shard_(shard),
       options_(options),
       pass_slot_(pass_slot),
+      incarnation_(incarnation),
       interval_(may_lack_fragments ? options.second_pass_delay : options.pass_interval),
       next_pass_time_(get_time() + draw_interval()),
       may_be_old_copy_(may_lack_fragments) {
@@ -97,17 +99,44 @@ Task<> Reconciler::run_passes() {
   }
 }
 
-Task<Result<size_t>> Reconciler::run_pass() {
+template <typename T>
+Task<T> Reconciler::run_in_pass_slot(Task<T> step) {
   Semaphore::Permit slot = co_await pass_slot_.acquire();
-  std::optional<Result<size_t>> page_count;
-  TaskScope pass;
-  pass.spawn(store_result(compare_references(), page_count));
-  if (!page_count) {
-    co_await pass.wait_for_next(get_time() + kPassSlotTimeout);
+  std::optional<T> result;
+  TaskScope tasks;
+  tasks.spawn(store_result(std::move(step), result));
+  if (!result) {
+    co_await tasks.wait_for_next(get_time() + kPassSlotTimeout);
   }
   slot.reset();
-  co_await pass.join();
-  co_return std::move(page_count).value();
+  co_await tasks.join();
+  co_return std::move(result).value();
+}
+
+// Writers verify their fragments until the announcement, so those of all shards precede the
+// listings.
+Task<Result<size_t>> Reconciler::run_pass() {
+  CO_RETURN_IF_ERROR(co_await run_in_pass_slot(announce_incarnation()));
+  co_return co_await run_in_pass_slot(compare_references());
+}
+
+Task<Status> Reconciler::announce_incarnation() {
+  proto::ReportMissingRequest request;
+  request.mutable_announcement()->set_node(store_.get_identity().node.value);
+  request.mutable_announcement()->set_incarnation(incarnation_);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto response,
+                        co_await cluster_.call_shard(shard_, methods::kReportMissing, request));
+    if (!response.has_incarnation()) {
+      // A leader of release 0.3.0 logs none, and its successor may have an earlier one.
+      interval_ = std::min(interval_, options_.second_pass_delay);
+      co_return Status();
+    }
+    if (response.incarnation() == incarnation_) {
+      co_return Status();
+    }
+    request.mutable_announcement()->set_predecessor(response.incarnation());
+  }
 }
 
 Task<> Reconciler::run_reports() {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/cluster_client.h"
+#include "protocol/incarnation.h"
 #include "runtime/semaphore.h"
 #include "storage/fragment_store.h"
 
@@ -15,9 +16,11 @@ class Reconciler {
  public:
   // Compares the shard's references with the inventory: at once and then at growing intervals if
   // `may_lack_fragments`, and otherwise once in `options.pass_interval`. All Reconcilers of a node
-  // share `pass_slot`.
+  // share `pass_slot`. Each pass begins after the shard has logged `incarnation`, so it lists every
+  // fragment of an earlier incarnation that can still be referenced without a verification.
   Reconciler(const FragmentStore& store, ClusterClient& cluster, ShardId shard,
-             ReconcileOptions options, Semaphore& pass_slot, bool may_lack_fragments);
+             ReconcileOptions options, Semaphore& pass_slot, Incarnation incarnation,
+             bool may_lack_fragments);
 
   // Reports a fragment that the node has found damaged.
   void report_damage(const FragmentId& id);
@@ -38,6 +41,9 @@ class Reconciler {
   void require_pass();
   Task<> run_passes();
   Task<> run_reports();
+  template <typename T>
+  Task<T> run_in_pass_slot(Task<T> step);
+  Task<Status> announce_incarnation();
   // Both return the number of pages.
   Task<Result<size_t>> run_pass();
   Task<Result<size_t>> compare_references();
@@ -50,8 +56,9 @@ class Reconciler {
   ShardId shard_;
   ReconcileOptions options_;
   Semaphore& pass_slot_;
-  // Doubles after each pass. A commit that was in flight when a fragment was lost can arrive after
-  // any delay, and is then found within about twice that delay.
+  Incarnation incarnation_;
+  // Doubles after each pass. A commit that was in flight when a fragment was damaged can arrive
+  // after any delay, and is then found within about twice that delay.
   Duration interval_;
   Instant next_pass_time_;
   WaitQueue pass_requested_;

@@ -18,13 +18,14 @@ enum class RecordType : uint32_t {
   kScrub = 5,
   kRevocation = 7,
   kPackedAppend = 8,  // Its array is the bytes of pack_extents().
+  kCommits = 9,       // Its array is WitnessedCommits::entries.
 };
 
 // A history record is the deletion of a name with this index, which release 0.1.0 ignores.
 constexpr uint32_t kHistoryIndex = UINT32_MAX;
 
-// Followed by a FragmentHeader for kChunk and kSegment or a ScrubHeader for kScrub, and by `count`
-// array elements.
+// Followed by a FragmentHeader for kChunk and kSegment, a ScrubHeader for kScrub or a CommitsHeader
+// for kCommits, and by `count` array elements.
 struct RecordHeader {
   RecordType type;
   uint32_t count;
@@ -40,6 +41,12 @@ struct FragmentHeader {
 struct ScrubHeader {
   int64_t pass_start_time;
   int64_t verified_time;
+};
+
+struct CommitsHeader {
+  ShardId group;
+  uint32_t reserved;
+  WitnessedCommits::Header commits;
 };
 
 struct IdentityHeader {
@@ -170,6 +177,13 @@ Status apply_revocation(ReplayState& state, ByteSpan& input, uint32_t count) {
   return {};
 }
 
+Status apply_commits(FragmentIndex& index, ByteSpan& input, uint32_t count) {
+  ASSIGN_OR_RETURN(const auto header, consume_record<CommitsHeader>(input));
+  ASSIGN_OR_RETURN(const auto entries, consume_array<std::byte>(input, count));
+  index.merge_witnessed_commits(header.group, {header.commits, Buffer::copy_from(entries)});
+  return {};
+}
+
 // No shard would ever call a fragment garbage whose shard or session does not exist. The seed is
 // the checksum of the name that the chunk was written under. A repaired fragment's name may differ
 // from that in one bit of its sequence, or in a low bit of its session, so those are left alone.
@@ -203,6 +217,8 @@ Status apply_record(ReplayState& state, ByteSpan& input, wal::LogPosition end_po
       return apply_scrub(state, input, header.count);
     case RecordType::kRevocation:
       return apply_revocation(state, input, header.count);
+    case RecordType::kCommits:
+      return apply_commits(state.index, input, header.count);
   }
   return make_error(ErrorCode::kUnsupported,
                     "storage record has the unknown type {}: a newer release may have written it",
@@ -252,6 +268,14 @@ std::string encode_history_record(ShardId group, uint64_t position) {
   return encode_delete_record(std::array{FragmentId{{SessionId(position)}, group, kHistoryIndex}});
 }
 
+std::string encode_commits_prefix(ShardId group, const WitnessedCommits& commits) {
+  std::string output;
+  append_record(output,
+                RecordHeader{RecordType::kCommits, static_cast<uint32_t>(commits.entries.size())});
+  append_record(output, CommitsHeader{group, 0, commits.header});
+  return output;
+}
+
 std::string encode_revocation_record(const Revocations& revocations) {
   std::string output;
   const auto count = static_cast<uint32_t>(revocations.serial_numbers.size());
@@ -281,7 +305,12 @@ void append_fragment_record(std::string& output, const FragmentId& id,
 
 uint64_t get_checkpoint_size(const FragmentIndex& index) {
   static_assert(sizeof(wal::Extent) == sizeof(SegmentExtent));
-  return index.get_fragment_count() * (sizeof(RecordHeader) + sizeof(FragmentHeader)) +
+  uint64_t commits_size = 0;
+  for (const auto& [group, commits] : index.get_witnessed_commits()) {
+    commits_size += sizeof(RecordHeader) + sizeof(CommitsHeader) + commits.entries.size();
+  }
+  return commits_size +
+         index.get_fragment_count() * (sizeof(RecordHeader) + sizeof(FragmentHeader)) +
          index.get_extent_count() * sizeof(SegmentExtent) +
          index.get_history_positions().size() * (sizeof(RecordHeader) + sizeof(FragmentId));
 }

@@ -30,6 +30,9 @@ std::string encode_delete_record(std::span<const FragmentId> fragments);
 
 std::string encode_history_record(ShardId group, uint64_t position);
 
+// Returns the start of a record that continues with `commits.entries`.
+std::string encode_commits_prefix(ShardId group, const WitnessedCommits& commits);
+
 // Returns nothing if `revocations` is empty.
 std::string encode_revocation_record(const Revocations& revocations);
 

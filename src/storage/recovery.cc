@@ -35,6 +35,18 @@ bool is_in_log(const wal::Log& log, const FragmentId& id, const SegmentFragment&
   return true;
 }
 
+// A damaged record can name any extent. It is ignored only if the disk has its recorded size.
+Status check_chunks_within_disk(const StoreState& state, wal::ReplayOutcome outcome) {
+  const wal::DiskSpace& space = state.log->get_space();
+  const bool is_damaged = outcome != wal::ReplayOutcome::kComplete || space.has_degraded_parts();
+  if (!is_damaged || state.log->get_recorded_disk_size() == 0) {
+    for (const auto& [id, chunk] : state.index.get_chunks().list_after()) {
+      RETURN_IF_ERROR(space.check_former_size(chunk.extents));
+    }
+  }
+  return {};
+}
+
 // Claims the extents of the chunks. Returns the count of fragments that had to be dropped, which is
 // 0 unless records are lost.
 size_t claim_fragments(StoreState& state, std::span<const FragmentId> chunk_order) {
@@ -78,8 +90,13 @@ Task<Status> recover_state(StoreState& state) {
                       }));
   state.scrub_progress = replay.scrub_progress;
   state.durable_revocations = state.revocations = std::move(replay.revocations);
+  CO_RETURN_IF_ERROR(check_chunks_within_disk(state, outcome));
   const size_t dropped_count = claim_fragments(state, replay.chunk_order);
   if (outcome == wal::ReplayOutcome::kComplete && dropped_count == 0) {
+    // The checkpoint records a new size before any fragment depends on it.
+    if (log.get_recorded_disk_size() < log.get_space().get_disk().get_size()) {
+      co_return co_await write_checkpoint(state);
+    }
     co_return Status();
   }
   log_warning("disk has lost records, continuing without them",

@@ -117,9 +117,6 @@ Task<Status> SelfTest::ask_replica(Address replica) {
     co_return error.empty() ? Status()
                             : make_error(ErrorCode::kUnavailable, "{} {}", replica, error);
   }
-  if (has_error(response, ErrorCode::kUnsupported)) {
-    co_return Status();  // Release 0.2.0 lacks the method, but has received the padding.
-  }
   // The small ping has another connection than the request, whose packets may be stuck.
   if ((has_error(response, ErrorCode::kTimeout) || has_error(response, ErrorCode::kUnavailable)) &&
       co_await cluster_.get_rpc().call(replica, rpc::kPing, {}, {},

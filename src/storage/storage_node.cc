@@ -111,7 +111,8 @@ class ClusterMembership {
 
   // Returns the error with which the cluster group has rejected a heartbeat.
   Task<Error> send_heartbeats(proto::RegisterStorageNodeResponse registration) {
-    Maintenance maintenance(store_, cluster_, options_, std::exchange(may_lack_fragments_, true));
+    Maintenance maintenance(store_, cluster_, options_, server_.get_incarnation(),
+                            std::exchange(may_lack_fragments_, true));
     SelfTest self_test(disk_, store_, cluster_);
     proto::StorageHeartbeatRequest request;
     request.set_node(store_.get_identity().node.value);

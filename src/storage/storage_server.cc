@@ -41,7 +41,11 @@ Result<std::vector<T>> parse_request_records(std::string_view bytes) {
 }  // namespace
 
 StorageServer::StorageServer(Runtime runtime, FragmentStore& store)
-    : store_(store), appends_(store), reads_(store), server_(runtime) {
+    : store_(store),
+      incarnation_(1 + runtime.random.draw_below(UINT32_MAX)),
+      appends_(store, incarnation_),
+      reads_(store),
+      server_(runtime) {
   server_.handle(methods::kAppend, std::bind_front(&StorageServer::handle_append, this));
   server_.handle(methods::kPut, std::bind_front(&StorageServer::handle_put, this));
   server_.handle(methods::kRead, std::bind_front(&ReadHandler::handle_request, &reads_));
@@ -80,6 +84,7 @@ Task<Result<rpc::Reply<proto::WriteResponse>>> StorageServer::handle_put(
   rpc::Reply<proto::WriteResponse> reply;
   *reply.body.mutable_space() = store_.get_space();
   reply.body.set_may_be_old_copy(may_be_old_copy_);
+  reply.body.set_incarnation(incarnation_);
   co_return reply;
 }
 
@@ -102,7 +107,9 @@ Task<Result<proto::ClaimResponse>> StorageServer::handle_delete(proto::DeleteReq
   co_return response;
 }
 
-Task<Result<proto::ClaimResponse>> StorageServer::handle_claim(proto::ClaimHistoryRequest request) {
+Task<Result<rpc::Reply<proto::ClaimResponse>>> StorageServer::handle_claim(
+    rpc::Received<proto::ClaimHistoryRequest> message) {
+  const proto::ClaimHistoryRequest& request = message.body;
   CO_RETURN_IF_ERROR(store_.check_node(NodeId(request.node())));
   if (request.format_version() != 0 &&
       request.claim().cluster_uuid() == store_.get_identity().cluster_uuid) {
@@ -110,7 +117,7 @@ Task<Result<proto::ClaimResponse>> StorageServer::handle_claim(proto::ClaimHisto
     const Semaphore::Permit lock = co_await format_lock_.acquire();
     CO_RETURN_IF_ERROR(co_await store_.raise_format_version(request.format_version()));
   }
-  co_return co_await evaluate_claim(store_, request.claim(), /*is_urgent=*/true);
+  co_return co_await answer_claim(store_, request.claim(), std::move(message.payload));
 }
 
 Task<Result<proto::VerifyResponse>> StorageServer::handle_verify(proto::VerifyRequest request) {

@@ -13,6 +13,8 @@ class StorageServer {
  public:
   StorageServer(Runtime runtime, FragmentStore& store);
 
+  Incarnation get_incarnation() const { return incarnation_; }
+
   Status listen(const Address& address) { return server_.listen(address); }
   Address get_address() const { return server_.get_address(); }
   void set_may_be_old_copy(bool may_be_old_copy) { may_be_old_copy_ = may_be_old_copy; }
@@ -23,11 +25,13 @@ class StorageServer {
   Task<Result<rpc::Reply<proto::WriteResponse>>> handle_put(
       rpc::Received<proto::PutRequest> request);
   Task<Result<proto::ClaimResponse>> handle_delete(proto::DeleteRequest request);
-  Task<Result<proto::ClaimResponse>> handle_claim(proto::ClaimHistoryRequest request);
+  Task<Result<rpc::Reply<proto::ClaimResponse>>> handle_claim(
+      rpc::Received<proto::ClaimHistoryRequest> message);
   Task<Result<proto::VerifyResponse>> handle_verify(proto::VerifyRequest request);
   Task<Result<proto::ListFragmentsResponse>> handle_list(proto::ListFragmentsRequest request);
 
   FragmentStore& store_;
+  Incarnation incarnation_;
   bool may_be_old_copy_ = !store_.is_new();
   AppendHandler appends_;
   ReadHandler reads_;

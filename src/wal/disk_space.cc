@@ -60,10 +60,28 @@ Task<> DiskSpace::restore_reserve() {
   }
 }
 
+Status DiskSpace::check_former_size(uint64_t former_size) const {
+  if (disk_.get_size() < former_size) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "disk is shorter than it was: it has {} bytes, and had at least {}; restore "
+                      "its size, or run 'caldera disk erase' if its contents are not needed",
+                      disk_.get_size(), former_size);
+  }
+  return {};
+}
+
+Status DiskSpace::check_former_size(const ExtentList& extents) const {
+  for (const Extent& extent : extents) {
+    RETURN_IF_ERROR(check_former_size(extent.get_end()));
+  }
+  return {};
+}
+
 Result<SharedAllocation> DiskSpace::claim(ExtentList extents) {
+  RETURN_IF_ERROR(check_former_size(extents));
   if (!allocator_->claim(extents)) {
     return make_error(ErrorCode::kCorrupt,
-                      "extents overlap or lie outside the disk: first_offset={} disk_size={}",
+                      "extents overlap or are misaligned: first_offset={} disk_size={}",
                       extents.front().offset, disk_.get_size());
   }
   return std::make_shared<ExtentAllocation>(allocator_, std::move(extents));

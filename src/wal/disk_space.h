@@ -35,8 +35,14 @@ class DiskSpace {
   // Fails with kNoSpace, unless the disk may grow. Await apply_growth() before writing.
   Result<SharedAllocation> allocate(uint64_t size);
 
-  // Takes ownership of the extents that a recovered structure names. Fails with kCorrupt unless
-  // they are free.
+  // Fails with kInvalidArgument if the disk has fewer than `former_size` bytes. That is no damage:
+  // the other bytes may be intact, so no owner may recover without them.
+  Status check_former_size(uint64_t former_size) const;
+  // The same for the size that the extents of a recovered structure imply.
+  Status check_former_size(const ExtentList& extents) const;
+
+  // Takes ownership of the extents that a recovered structure names. Fails as check_former_size(),
+  // or with kCorrupt unless they are free.
   Result<SharedAllocation> claim(ExtentList extents);
 
   // Grows the disk until it holds every allocation. Waits only if the reserve was exhausted.

@@ -69,8 +69,8 @@ class Log {
   using RecordHandler = std::function<Status(LogPosition position, ByteSpan payload)>;
 
   // Loads the checkpoint without writing, or formats a blank disk. Fails with kUnsupported (a newer
-  // format version), kInvalidArgument (no superblock but not blank, or another owner), kCorrupt
-  // (both superblocks or the manifest are lost) or kIo.
+  // format version), kInvalidArgument (no superblock but not blank, another owner, or a disk that
+  // is shorter than it was), kCorrupt (both superblocks or the manifest are lost) or kIo.
   static Task<Result<std::unique_ptr<Log>>> open(Disk& disk, Random& random, LogOptions options);
 
   // Atomically replaces the contents of `disk` with an empty log that has a new UUID and the
@@ -140,6 +140,9 @@ class Log {
   // The total size of the lost batches that replay() has passed so far.
   uint64_t get_skipped_bytes() const { return skipped_bytes_; }
 
+  // The size of the disk at the last checkpoint, or 0 if a release before 0.4.0 wrote that.
+  uint64_t get_recorded_disk_size() const { return recorded_disk_size_; }
+
   const Checkpoint& get_checkpoint() const { return checkpoint_; }
   // The version in both superblocks. Only a release that supports it can open the disk.
   FormatVersion get_format_version() const { return superblock_.format_version; }
@@ -188,6 +191,7 @@ class Log {
   LogPosition durable_end_ = 0;
   LogPosition batch_limit_ = 0;  // The end of the zones that preceded the open batch.
   uint64_t skipped_bytes_ = 0;
+  uint64_t recorded_disk_size_ = 0;
   bool salvages_;
   bool has_damaged_batches_ = false;
   bool has_lost_records_ = false;

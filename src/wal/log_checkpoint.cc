@@ -23,6 +23,7 @@ Task<Status> Log::commit_checkpoint(Checkpoint checkpoint, std::vector<uint64_t>
   manifest.set_header(checkpoint.header);
   manifest.set_replay_position(checkpoint.replay_position);
   manifest.set_durable_end(end_);
+  manifest.set_disk_size(space_.get_disk().get_size());
   for (const Blob& blob : checkpoint.blobs) {
     *manifest.add_blobs() = encode_blob(blob);
   }
@@ -56,6 +57,7 @@ Task<Status> Log::commit_checkpoint(Checkpoint checkpoint, std::vector<uint64_t>
     zones_.erase_zone(index);
   }
   is_writable_ = true;
+  recorded_disk_size_ = manifest.disk_size();
   lacks_redundancy_ = manifest.raises_format_version();
   space_.start_checkpoint_generation(has_redundancy());
   co_return Status();

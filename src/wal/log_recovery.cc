@@ -53,6 +53,8 @@ Task<Result<std::unique_ptr<Log>>> Log::format(Disk& disk, Random& random, LogOp
 Task<Status> Log::load_checkpoint() {
   CO_ASSIGN_OR_RETURN(const proto::Manifest manifest,
                       co_await load_manifest(space_, superblock_, manifest_parts_));
+  recorded_disk_size_ = manifest.disk_size();
+  CO_RETURN_IF_ERROR(space_.check_former_size(recorded_disk_size_));
   for (const proto::Blob& message : manifest.blobs()) {
     CO_ASSIGN_OR_RETURN(checkpoint_.blobs.emplace_back(), claim_blob(space_, message));
   }

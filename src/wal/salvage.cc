@@ -5,41 +5,82 @@
 namespace caldera::wal {
 namespace {
 
-Task<Result<SalvagedData>> retry_sector(Disk& disk, ExtentList extents, uint64_t offset) {
-  const uint32_t sector_size = disk.get_sector_size();
-  if (!co_await disk.read(0, sector_size)) {
-    CO_RETURN_IF_ERROR(co_await disk.read(kPageSize, sector_size));
+constexpr int64_t kProbeDistance = 64 * kKiB;
+
+// Fails if the read error at `disk_offset` does not show that the sector itself is defective.
+using FaultCheck = Task<Status> (*)(Disk& disk, uint64_t disk_offset);
+
+Task<Status> check_device_readable(Disk& disk, uint64_t /*disk_offset*/) {
+  if (!co_await disk.read(0, disk.get_sector_size())) {
+    CO_RETURN_IF_ERROR(co_await disk.read(kPageSize, disk.get_sector_size()));
   }
-  const Result<Buffer> data = co_await read_extents(disk, extents, offset, sector_size);
-  co_return data ? SalvagedData{*data} : SalvagedData{Buffer::allocate_zeroed(sector_size), true};
+  co_return Status();
 }
 
-}  // namespace
+Task<bool> is_sector_unreadable(Disk& disk, uint64_t disk_offset) {
+  if (disk_offset >= disk.get_size()) {
+    co_return false;
+  }
+  co_return !(co_await disk.read(disk_offset, disk.get_sector_size())).has_value();
+}
 
-Task<Result<SalvagedData>> salvage_extents(Disk& disk, ExtentList extents, uint64_t offset,
-                                           uint32_t length) {
+// A volume manager fails all reads of a region while one of its devices is absent.
+Task<Status> check_region_readable(Disk& disk, uint64_t disk_offset) {
+  CO_RETURN_IF_ERROR(co_await check_device_readable(disk, disk_offset));
+  for (const int64_t distance : {-kProbeDistance, kProbeDistance}) {
+    if (!co_await is_sector_unreadable(disk, disk_offset + distance)) {
+      continue;
+    }
+    if (co_await is_sector_unreadable(disk, disk_offset + 2 * distance)) {
+      co_return make_error(ErrorCode::kIo, "disk has an unreadable region around offset {}",
+                           disk_offset);
+    }
+  }
+  co_return Status();
+}
+
+uint64_t get_disk_offset(const ExtentList& extents, uint64_t offset) {
+  size_t index = 0;
+  for (; offset >= extents[index].length; ++index) {
+    offset -= extents[index].length;
+  }
+  return extents[index].offset + offset;
+}
+
+Task<Result<SalvagedData>> bisect_extents(Disk& disk, ExtentList extents, uint64_t offset,
+                                          uint32_t length, FaultCheck check_fault) {
   const uint32_t sector_size = disk.get_sector_size();
   CALDERA_ASSERT(offset % sector_size == 0 && length % sector_size == 0);
   if (Result<Buffer> data = co_await read_extents(disk, extents, offset, length)) {
     co_return SalvagedData{*std::move(data)};
   }
   if (length == sector_size) {
-    co_return co_await retry_sector(disk, extents, offset);
+    CO_RETURN_IF_ERROR(co_await check_fault(disk, get_disk_offset(extents, offset)));
+    const Result<Buffer> data = co_await read_extents(disk, extents, offset, sector_size);
+    co_return data ? SalvagedData{*data} : SalvagedData{Buffer::allocate_zeroed(sector_size), true};
   }
   const uint32_t half = round_down(length / 2, sector_size);
-  CO_ASSIGN_OR_RETURN(const auto first, co_await salvage_extents(disk, extents, offset, half));
-  CO_ASSIGN_OR_RETURN(const auto second,
-                      co_await salvage_extents(disk, extents, offset + half, length - half));
+  CO_ASSIGN_OR_RETURN(const auto first,
+                      co_await bisect_extents(disk, extents, offset, half, check_fault));
+  CO_ASSIGN_OR_RETURN(const auto second, co_await bisect_extents(disk, extents, offset + half,
+                                                                 length - half, check_fault));
   co_return SalvagedData{flatten_chain({first.data, second.data}),
                          first.has_unreadable_sectors || second.has_unreadable_sectors};
+}
+
+}  // namespace
+
+Task<Result<SalvagedData>> salvage_extents(Disk& disk, ExtentList extents, uint64_t offset,
+                                           uint32_t length) {
+  return bisect_extents(disk, std::move(extents), offset, length, check_region_readable);
 }
 
 Task<Result<Buffer>> read_readable_sectors(Disk& disk, ExtentList extents, uint64_t offset,
                                            uint32_t length) {
   const uint64_t start = round_down(offset, disk.get_sector_size());
   const uint64_t end = round_up(offset + length, disk.get_sector_size());
-  CO_ASSIGN_OR_RETURN(const auto sectors,
-                      co_await salvage_extents(disk, extents, start, end - start));
+  CO_ASSIGN_OR_RETURN(const auto sectors, co_await bisect_extents(disk, extents, start, end - start,
+                                                                  check_device_readable));
   co_return sectors.data.get_slice(offset - start, length);
 }
 

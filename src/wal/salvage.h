@@ -13,12 +13,12 @@ struct SalvagedData {
 };
 
 // As read_extents(), but continues past unreadable sectors. `offset` and `length` are multiples of
-// the sector size. Fails with kIo if no superblock can be read either: the device has then failed,
-// and its sectors may well be intact.
+// the sector size. Fails with kIo if no superblock can be read either, or if the sector is in an
+// unreadable region of over 128 KiB: a device has then failed, and its sectors may well be intact.
 Task<Result<SalvagedData>> salvage_extents(Disk& disk, ExtentList extents, uint64_t offset,
                                            uint32_t length);
 
-// As salvage_extents(), with any alignment.
+// As salvage_extents(), with any alignment, and also past unreadable regions.
 Task<Result<Buffer>> read_readable_sectors(Disk& disk, ExtentList extents, uint64_t offset,
                                            uint32_t length);
 

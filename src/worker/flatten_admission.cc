@@ -14,7 +14,7 @@ constexpr Duration kPollInterval = 50ms;
 using JobKey = std::pair<ShardId, MapId>;
 using BlockCounts = std::map<JobKey, uint64_t>;
 
-// Adds nothing if `shard` has no leader or one of release 0.2.0, so that it stops no other shard.
+// Adds nothing if `shard` has no leader, so that it stops no other shard.
 Task<> load_block_counts(ClusterClient& cluster, ShardId shard, MapId copying_map,
                          BlockCounts& block_counts) {
   proto::ListFlattenJobsRequest request;

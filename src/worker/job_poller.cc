@@ -59,6 +59,7 @@ Task<> JobPoller::run() {
       continue;
     }
     progress_time_ = get_time();
+    CALDERA_ASSERT(std::cmp_less_equal(request.failed_jobs_size(), failed_jobs_.size()));
     failed_jobs_.erase(failed_jobs_.begin(), failed_jobs_.begin() + request.failed_jobs_size());
     for (const uint64_t id : (*response)->cancelled_jobs()) {
       cancel_job(id);

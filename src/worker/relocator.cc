@@ -38,6 +38,7 @@ Relocator::Relocator(ObjectIo& io, Session& session, const Range& range, const L
   for (const Chunk* const victim : victims) {
     victims_[victim->id] = victim;
     const uint32_t snapshot_only_count = counts.get_snapshot_only_count(victim->id);
+    CALDERA_ASSERT(snapshot_only_count <= victim->live_block_count);
     outputs_[classify_blocks(*victim, true)].total_block_count += snapshot_only_count;
     outputs_[classify_blocks(*victim, false)].total_block_count +=
         victim->live_block_count - snapshot_only_count;
@@ -171,6 +172,7 @@ Task<Status> Relocator::read_extents(std::span<const Extent* const> extents) {
   }
   const Semaphore::Permit permit = co_await read_window_.acquire(block_count);
   CO_ASSIGN_OR_RETURN(std::vector<Buffer> blocks, co_await read_blocks(extents));
+  CALDERA_ASSERT(blocks.size() == block_count);
   for (auto block = blocks.begin(); const Extent* const extent : extents) {
     block = std::ranges::move(block, block + extent->entry.block_count,
                               &pending_blocks_[extent->first_block_index])
@@ -220,6 +222,10 @@ Task<Status> Relocator::write_chunk(Output& output) {
   const proto::SpaceClass space_class =
       options_.is_salvage ? salvage_class : proto::SPACE_CLASS_RECLAIM;
   const std::vector<MapEntry> entries = std::exchange(output.unwritten_entries, {});
+  CALDERA_ASSERT(blocks.size() == entries.size() && blocks.size() <= output.chunk_block_count);
+  // redirect_entries() computes locations from this size.
+  CALDERA_ASSERT(output.chunks.empty() ||
+                 output.chunks.back().chunk.block_count == output.chunk_block_count);
   const auto list_sources = [&](SourceList& sources) {
     for (const MapEntry& entry : entries) {
       if (entry.kind == EntryKind::kChunk) {
@@ -254,6 +260,7 @@ std::vector<MapEntry> Relocator::redirect_entries(std::span<const MapEntry> entr
       continue;
     }
     Output& output = *extent->output;
+    CALDERA_ASSERT(pending_extents_.empty() && output.unwritten_blocks.empty());
     for (uint64_t block = entry.first_block; block < entry.get_end_block();) {
       const uint32_t offset = output.redirected_block_count % output.chunk_block_count;
       MapEntry piece = entry.get_overlap(block, block + output.chunk_block_count - offset);

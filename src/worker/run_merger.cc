@@ -41,6 +41,7 @@ std::vector<MapEntry> take_prefix(std::vector<MapEntry>& entries, uint64_t end_b
 
 Retention compute_retention(const proto::MapHeader& header, const Range& range,
                             std::span<const Run> runs) {
+  CALDERA_ASSERT(!runs.empty());
   const Version base_version = runs.front().base_version;
   const Version last_version = runs.back().last_version;
   Retention retention{.drops_zero_entries =
@@ -140,6 +141,7 @@ Task<Status> RunMerger::fill_inputs() {
 
 Status RunMerger::verify_window(std::span<const MapEntry> window) {
   const uint32_t checksum = compute_checksum(std::as_bytes(window));
+  CALDERA_ASSERT(verified_window_count_ <= window_checksums_.size());
   if (verified_window_count_ == window_checksums_.size()) {
     window_checksums_.push_back(checksum);
   }
@@ -175,6 +177,7 @@ std::vector<MapEntry> RunMerger::take_window() {
 }
 
 std::vector<MapEntry> RunMerger::apply_retention(std::vector<MapEntry> entries) const {
+  CALDERA_ASSERT(!retention_.versions.empty());
   std::erase_if(entries,
                 [&](const MapEntry& entry) { return entry.version > retention_.versions.back(); });
   entries = flatten_entries(std::move(entries), retention_.versions);

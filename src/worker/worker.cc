@@ -154,6 +154,12 @@ class Worker final : public JobExecutor {
       co_return make_error(ErrorCode::kInvalidArgument, "invalid fragments={:#x} for chunk {}",
                            job.fragments(), chunk.id);
     }
+    // A move is optional, and must not hold a repair's slot until a put times out.
+    if (job.destination() != 0 && !io_.nodes.accepts_writes(NodeId(job.destination()))) {
+      co_return make_error(ErrorCode::kConflict,
+                           "destination={} of the move of chunk {} no longer accepts writes",
+                           job.destination(), chunk.id);
+    }
     const RepairPlan plan = plan_repair(
         io_.nodes, chunk.placement,
         {static_cast<FragmentMask>(job.fragments()), NodeId(job.destination())}, job.space_class());

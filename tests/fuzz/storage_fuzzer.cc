@@ -14,6 +14,10 @@ std::string encode_index(const FragmentIndex& index) {
   for (const auto& [group, position] : index.get_history_positions()) {
     records += encode_history_record(group, position);
   }
+  for (const auto& [group, commits] : index.get_witnessed_commits()) {
+    records += encode_commits_prefix(group, commits);
+    records += to_string_view(commits.entries.get_bytes());
+  }
   for (const auto& [id, chunk] : index.get_chunks().list_after()) {
     append_fragment_record(records, id, chunk);
   }

@@ -2,52 +2,36 @@
 
 import contextlib
 import os
-import shutil
 import tempfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
 
-from harness.cluster import DEFAULT_OPTIONS, REPOSITORY_DIRECTORY, Cluster, run_caldera
+from harness.cluster import Cluster, run_caldera
+from harness.scheduling import LongestFirstPlugin
 from harness.stored_state import FIXTURE_DIRECTORY, reserve_fixture_subnet
+from harness.temporary import create_directory, run_cluster
 
-LOG_TAIL_LINE_COUNT = 15
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--record-durations", metavar="FILE",
+                     help="write this run's version of durations.json to FILE")
 
 
 def pytest_configure(config: pytest.Config) -> None:
+    config.pluginmanager.register(LongestFirstPlugin())
     if not hasattr(config, "workerinput"):
         for archive_path in FIXTURE_DIRECTORY.glob("*/cluster.tar.xz"):
             config.add_cleanup(reserve_fixture_subnet(archive_path).close)
 
 
-@contextlib.contextmanager
-def create_directory() -> Iterator[Path]:
-    """The default is in the build tree, because /tmp may be a tmpfs, which lacks direct I/O."""
-    parent = Path(os.environ.get("CALDERA_TEST_DIRECTORY", REPOSITORY_DIRECTORY / "build"))
-    parent.mkdir(parents=True, exist_ok=True)
-    directory = Path(tempfile.mkdtemp(prefix="test-", dir=parent))
-    try:
-        yield directory
-    finally:
-        shutil.rmtree(directory)
-
-
-@contextlib.contextmanager
-def run_cluster(**options: object) -> Iterator[Cluster]:
-    """Fails on exit if a node has crashed. pytest shows the printed logs only for failed tests."""
-    with create_directory() as directory:
-        cluster = Cluster(directory)
-        try:
-            cluster.start_all(**DEFAULT_OPTIONS | options)
-            yield cluster
-        finally:
-            for name, log in cluster.read_logs().items():
-                print(f"--- {name}", *log.splitlines()[-LOG_TAIL_LINE_COUNT:], sep="\n")
-            cluster.stop_all()
-        reports = cluster.get_crash_reports()
-        assert not reports, "\n".join(reports)
-        assert not any("rpc_request_denied" in log for log in cluster.read_logs().values())
+@pytest.fixture(autouse=True)
+def select_test_directory(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Moves the test's files to CALDERA_TMPFS_DIRECTORY, unless it is marked real_disk."""
+    tmpfs_directory = os.environ.get("CALDERA_TMPFS_DIRECTORY")
+    if tmpfs_directory and not request.node.get_closest_marker("real_disk"):
+        monkeypatch.setenv("CALDERA_TEST_DIRECTORY", tmpfs_directory)
 
 
 @pytest.fixture(autouse=True)

@@ -1,6 +1,6 @@
 """Runs the recorded load under random faults. Usage: soak_history.py SEED SECONDS [MODE...]
 
-Modes: group, disks (disk faults), mixed (nodes switch between release 0.2.0 and this one),
+Modes: group, disks (disk faults), mixed (nodes switch between release 0.3.0 and this one),
 full (another volume repeatedly fills the cluster), calm (no faults), rewrite (storage nodes fail
 during late commits), relay (clients use relays, and faults last up to 14 s), shared (every
 attachment is shared), pinned (no moves, and with rewrite no other fault).
@@ -111,7 +111,7 @@ def main():  # noqa: C901
     with contextlib.ExitStack() as stack:
         if "mixed" in modes:
             cluster = stack.enter_context(
-                run_release("0.2.0", stack.enter_context(create_directory())))
+                run_release("0.3.0", stack.enter_context(create_directory())))
         else:
             cluster = stack.enter_context(run_cluster(gateways=3, disk_size=disk_size))
         if "group" in modes:

@@ -33,7 +33,7 @@ def test_volume_lifecycle(cluster: Cluster) -> None:
     prefix, first_number, secret = attachment["uri"].rsplit("-", 2)
     second_number = second_client["uri"].split("-")[-2]
     assert (int(first_number) % 2**32, int(second_number) % 2**32) == (0, 1)
-    assert second_client == attachment | {"uri": f"{prefix}-{second_number}-{secret}"}
+    assert second_client == attachment | {"uri": f"{prefix}-{second_number}-{secret}", "client": 1}
     data = generate_data(MIB, "first")
     Client(attachment["uri"]).write(0, data)
     api.call("POST", f"{VOLUME}/snapshots", name="first")

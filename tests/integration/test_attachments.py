@@ -10,6 +10,8 @@ from harness.client import (BLOCK_SIZE, Client, assert_contents, assert_same_dat
 from harness.cluster import MIB
 from harness.firewall import CAN_PARTITION, drop_packets
 from harness.load import create_populated_volume
+from harness.scenarios import SMALL_CLUSTER, get_outcome, try_write
+from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 
 def assert_revoked(client: Client, uri: str) -> None:
@@ -39,10 +41,12 @@ def test_newest_connection_that_has_written_is_the_only_writer(cluster):
     assert_same_data(old_client.read_all(), volume.contents)
 
 
-def test_displaced_client_stays_displaced_across_a_gateway_restart(cluster):
+def test_fenced_client_stays_fenced_across_a_gateway_restart(cluster):
     volume = create_populated_volume(cluster)
     old_uri = volume.uri
-    volume.reconnect(cluster.attach("vm"))
+    new_uri = cluster.attach("vm")
+    cluster.run("volume", "handover", "vm", "--client", 1)
+    volume.reconnect(new_uri)
     volume.modify(1)
 
     cluster.kill_nodes("gateway-0")
@@ -54,6 +58,29 @@ def test_displaced_client_stays_displaced_across_a_gateway_restart(cluster):
         old_client.write(0, bytes(BLOCK_SIZE))
     volume.modify(1)
     assert_same_data(old_client.read_all(), volume.contents)
+
+
+@pytest.mark.parametrize("is_resent", [False, True])
+def test_write_of_another_client_does_not_fence_the_owner_after_a_restart(start_cluster, is_resent):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    source_uri = cluster.create_attached_volume("vm", MIB)
+    old_source = Client(source_uri)
+    old_source.write(0, b"before")
+    destination_uri = cluster.attach("vm")
+    old_destination = Client(destination_uri)
+    cluster.restart_gateways()
+    if is_resent:
+        assert try_write(old_destination, TIMEOUT_SECONDS) != "ok"
+    source = Client(source_uri)
+    source.write(0, b"source")
+    destination = Client(destination_uri)
+    cookie = destination.begin_write(0, b"second")
+    wait_until(lambda: cluster.get_clients("vm")[1]["is_waiting"], "the destination waits")
+
+    source.write(BLOCK_SIZE, b"source")
+
+    assert get_outcome(destination, cookie, TIMEOUT_SECONDS) == "EPERM"
+    assert source.read(0, 6) == b"source"
 
 
 def test_every_connection_of_a_shared_attachment_writes(cluster):

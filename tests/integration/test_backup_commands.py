@@ -43,6 +43,7 @@ def test_chain_restores_each_snapshot(cluster: Cluster, scratch_directory: Path)
     assert back_up("vm", "modified", client) == 4096
 
     cluster.run("volume", "resize", "vm", "--size", "16M")
+    client.disconnect()
     client = Client(cluster.attach("vm"))
     client.write(11 * MIB, os.urandom(5 * MIB))
     back_up("vm", "grown", client)

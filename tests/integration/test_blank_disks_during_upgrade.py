@@ -17,8 +17,8 @@ pytestmark = [pytest.mark.previous_release,
 
 @contextlib.contextmanager
 def run_partial_upgrade(directory, old_role):
-    """Yields a cluster for each release, and a URI. Only the nodes of `old_role` run 0.2.0."""
-    old, new = Cluster(directory, RELEASE_DIRECTORY / "0.2.0/caldera"), Cluster(directory)
+    """Yields a cluster for each release, and a URI. Only the nodes of `old_role` run 0.3.0."""
+    old, new = Cluster(directory, RELEASE_DIRECTORY / "0.3.0/caldera"), Cluster(directory)
     try:
         old.start_all(**DEFAULT_OPTIONS | SMALL_CLUSTER)
         uri = old.create_attached_volume("vm", MIB)
@@ -55,7 +55,7 @@ def test_old_release_starts_again_before_the_finalization(scratch_directory, is_
     with run_partial_upgrade(scratch_directory, old_role=None) as (old, new, _):
         restart_metadata_nodes(new, is_blank)
         restart_metadata_nodes(new, is_blank, "unmounted", "disk")
-        assert new.get_status()["format_version"] == 2
+        assert new.get_status()["format_version"] == 3
 
         new.kill_nodes("storage-0")
         old.start_nodes("storage-0")
@@ -63,14 +63,11 @@ def test_old_release_starts_again_before_the_finalization(scratch_directory, is_
         assert new.get_stopped_node_names() == [], new.read_logs()["storage-0"][-120:]
 
 
-def test_restore_waits_for_the_upgrade_of_an_old_gateway(scratch_directory, is_blank):
+def test_restore_keeps_the_format_and_an_old_gateway(scratch_directory, is_blank):
     with run_partial_upgrade(scratch_directory, old_role="gateway") as (_, new, _):
         restart_metadata_nodes(new, is_blank)
-        result = new.run("metadata", "restore", scratch_directory / "metadata.backup", "--yes",
-                         expected_status=1)
-        assert "'gateway-0' runs release 0.2.0" in result.stderr
-        assert new.get_status()["format_version"] == 2
-        new.restart_gateways()
+        new.run("metadata", "restore", scratch_directory / "metadata.backup", "--yes")
+        assert new.get_status()["format_version"] == 3
         wait_until(lambda: "Reclamation is suspended" in str(new.get_status()["problems"]),
                    "the recovery finishes")
 

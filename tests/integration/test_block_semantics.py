@@ -10,6 +10,8 @@ from harness.client import (BLOCK_SIZE, Client, ModelClient, assert_same_data, e
 from harness.cluster import GIB, KIB, MIB, TIB
 from harness.load import create_populated_volume, verify_cached_and_stored_data
 
+pytestmark = pytest.mark.real_disk
+
 SECTOR_SIZE = 512
 
 

@@ -134,3 +134,26 @@ def test_full_cluster_restarts_reads_discards_and_deletes(start_cluster, disk_si
     fill_until_refused(Client(cluster.create_attached_volume("second", capacity)), write_size)
     assert_space_returns_after_deletion(cluster)
     create_populated_volume(cluster).verify()
+
+
+@pytest.mark.parametrize("node_count, disk_size", [
+    (12, "256M"),
+    pytest.param(14, "1G", marks=pytest.mark.large),
+])
+def test_full_cluster_repairs_a_dead_node_and_takes_overwrites(start_cluster, node_count,
+                                                               disk_size):
+    cluster = start_cluster(storage_nodes=node_count, disk_size=disk_size)
+    client = Client(cluster.create_attached_volume("vm",
+                                                   cluster.get_status()["raw_capacity_bytes"]))
+    stored_size = fill_until_refused(client, 4 * MIB)
+
+    cluster.kill_nodes("storage-0")
+    wait_until(lambda: cluster.get_status()["degraded_chunk_count"] > 0, "chunks are degraded")
+    wait_until(lambda: cluster.get_status()["degraded_chunk_count"] == 0, "the repair has ended")
+
+    extent = generate_data(64 * KIB, "after the repair")
+    for offset in range(0, stored_size, 4 * MIB):
+        client.write(offset, extent)
+    for offset in range(0, stored_size, 4 * MIB):
+        assert_same_data(client.read(offset, 4 * MIB),
+                         extent + generate_data(4 * MIB, offset)[len(extent):])

@@ -1,4 +1,4 @@
-"""A client that another has replaced cannot take the volume back."""
+"""A fenced client without a relay cannot take the volume back."""
 
 import os
 import socket
@@ -12,10 +12,28 @@ from harness.cluster import MIB, Cluster
 from harness.load import run_tool
 from harness.qemu_disk import open_qemu_disk
 from harness.releases import run_release
-from test_relay_claims import write_in_new_process
+from harness.relay import write_in_new_process
+from harness.scenarios import get_outcome
+from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 
-def test_writer_displaces_an_earlier_client_that_has_lost_its_connection(cluster: Cluster) -> None:
+def attach_new_owner(cluster: Cluster) -> str:
+    [attachment] = cluster.run_json("volume", "attach", "vm")
+    cluster.run("volume", "handover", "vm", "--client", attachment["client"])
+    return attachment["uri"]
+
+
+def fence_client(cluster: Cluster, owner: Client, client: Client, data: bytes) -> None:
+    """One write of `data` by `owner` must fail the waiting write of `client`."""
+    cookie = client.begin_write(0, b"old")
+    wait_until(lambda: any(info["is_waiting"] for info in cluster.get_clients("vm").values()),
+               "the write waits")
+    assert owner.read(0, len(data)) == data
+    owner.write(0, data)
+    assert get_outcome(client, cookie, TIMEOUT_SECONDS) == "EPERM"
+
+
+def test_owner_fences_an_earlier_client_that_has_lost_its_connection(cluster: Cluster) -> None:
     unused_uri = cluster.create_attached_volume("vm", "1M")
     old_uri = cluster.attach("vm")
     Client(old_uri).read(0, 3)
@@ -23,23 +41,26 @@ def test_writer_displaces_an_earlier_client_that_has_lost_its_connection(cluster
 
     replacement = Client(cluster.attach("vm"))
     replacement.write(0, b"new")
-    with expect_nbd_error("EPERM"):
-        Client(old_uri).write(0, b"old")
+    fence_client(cluster, replacement, Client(old_uri), b"new")
     assert replacement.read(0, 3) == b"new"
     replacement.write(0, b"new")
+    replacement.handle.shutdown()
 
     cluster.restart_gateways()
+    with expect_nbd_error("EPERM"):
+        Client(old_uri).write(0, b"old")
     Client(unused_uri).write(0, b"unused")
 
 
-def test_displacement_during_a_large_write_closes_the_connection(cluster: Cluster) -> None:
+def test_handover_during_a_large_write_closes_the_connection(cluster: Cluster) -> None:
     old_writer = Client(cluster.create_attached_volume("vm", "32M"))
-    new_writer = Client(cluster.attach("vm"))
+    reader = Client(cluster.attach("vm"))
     with socket.socket(fileno=os.dup(old_writer.handle.aio_get_fd())) as connection:
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, BLOCK_SIZE)
     cookie = old_writer.begin_write(0, b"o" * (32 * MIB))
     # libnbd sends the payload only while it is polled.
-    assert old_writer.poll_until(lambda: new_writer.read(0, 1) == b"o")
+    assert old_writer.poll_until(lambda: reader.read(0, 1) == b"o")
+    new_writer = Client(attach_new_owner(cluster))
     new_writer.write(0, b"new")
 
     with pytest.raises(nbd.Error):
@@ -48,11 +69,11 @@ def test_displacement_during_a_large_write_closes_the_connection(cluster: Cluste
     assert (new_writer.read(0, 3), new_writer.read(31 * MIB, 1)) == (b"new", b"\0")
 
 
-def test_displaced_client_cannot_edit_its_number(cluster: Cluster) -> None:
+def test_fenced_client_cannot_edit_its_number(cluster: Cluster) -> None:
     cluster.create_attached_volume("vm", "1M")
     old_uri = cluster.attach("vm")
     Client(old_uri).write(0, b"old")
-    writer = Client(cluster.attach("vm"))
+    writer = Client(attach_new_owner(cluster))
     writer.write(0, b"new")
 
     prefix, number, secret = old_uri.rsplit("-", 2)
@@ -75,16 +96,32 @@ def test_paused_gateway_drops_the_first_write_of_a_client_that_has_exited(cluste
 
     with open_qemu_disk(cluster.attach("vm"), source.read_all()) as qemu_destination:
         source.write(0, b"source")
+        source.handle.shutdown()
+        assert destination.read(0, 6) == b"source"
         destination.write(0, b"libnbd")
+        destination.handle.shutdown()
         qemu_destination.write_and_verify()
-    with expect_nbd_error("EPERM"):
-        destination.write(0, b"libnbd")
+
+
+@pytest.mark.parametrize("successor_count", [1, 16, 100])
+def test_unused_uri_survives_a_later_writer(cluster: Cluster, successor_count: int) -> None:
+    unused_uri = cluster.create_attached_volume("vm", MIB)
+    for _ in range(successor_count):
+        cluster.attach("vm")
+    later_uri = cluster.attach("vm")
+    Client(later_uri).read(0, 4)
+    cluster.restart_gateways()
+    later_client = Client(later_uri)
+    later_client.write(0, b"data")
+    later_client.handle.shutdown()
+
+    Client(unused_uri).write(0, b"unused")
 
 
 @pytest.mark.previous_release
 @pytest.mark.parametrize("inspects_first", [False, True])
 def test_unused_uri_survives_a_later_writer_before_finalization(scratch_directory, inspects_first):
-    with run_release("0.2.0", scratch_directory) as old:
+    with run_release("0.3.0", scratch_directory) as old:
         new = Cluster(old.directory)
         new.restart_gateways()
         new.run("node", "wait", *new.get_node_names("gateway"))

@@ -31,7 +31,8 @@ def count_descriptors(pid: int) -> int:
 
 
 @pytest.mark.skipif(not CAN_PARTITION, reason="needs root")
-def test_relay_resends_no_write_of_a_killed_guest(cluster: Cluster) -> None:
+@pytest.mark.parametrize("hands_over", [False, True])
+def test_relay_resends_no_write_of_a_killed_guest(cluster: Cluster, hands_over: bool) -> None:
     uri = cluster.create_attached_volume("vm", "64M", "--gateway", "gateway-0")
     expected = generate_data(BLOCK_SIZE, "successor")
     # The load balancer's port identifies the link from the first guest's host to the gateway.
@@ -50,8 +51,15 @@ def test_relay_resends_no_write_of_a_killed_guest(cluster: Cluster) -> None:
                 guest.kill()
                 guest.wait()
                 time.sleep(RELAY_SILENCE_TIMEOUT_SECONDS + 2)
-                successor = Client(uri)
-                successor.write(0, expected)
+                [attachment] = cluster.run_json("volume", "attach", "vm")
+                if hands_over:
+                    cluster.run("volume", "handover", "vm", "--client", attachment["client"])
+                successor = Client(attachment["uri"])
+                cookie = successor.begin_write(0, expected)
+                timeout_seconds = TIMEOUT_SECONDS if hands_over else 2
+                assert successor.poll_reply(cookie, timeout_seconds) == hands_over
+        if not hands_over:
+            successor.wait_for_reply(cookie)
         deadline = time.monotonic() + RELAY_SILENCE_TIMEOUT_SECONDS
         while time.monotonic() < deadline:
             assert_same_data(successor.read(0, BLOCK_SIZE), expected)

@@ -3,8 +3,12 @@
 import os
 from pathlib import Path
 
+import pytest
+
 from harness.cluster import KIB, MIB, run_caldera
 from harness.load import create_populated_volume, verify_cached_and_stored_data
+
+pytestmark = pytest.mark.real_disk
 
 PAGE_SIZE = 4 * KIB
 NONCE_OFFSET = 32

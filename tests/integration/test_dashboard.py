@@ -1,6 +1,7 @@
 """The dashboard, in headless Chromium. The checks of each test share one cluster."""
 
 import re
+import socket
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -235,6 +236,18 @@ def check_stalled_writes(cluster: Cluster, page: Page) -> None:
     cluster.delete_all_volumes()
 
 
+def check_clients(cluster: Cluster, page: Page) -> None:
+    owner = Client(cluster.create_attached_volume("owned", MIB))
+    owner.write(0, BLOCK)
+    for _ in range(4):
+        ApiClient(cluster).call("POST", "/v1/volumes/owned/attach", read_only=True, host=MARKUP)
+    page.wait_for_texts("#volume-table .client", [
+        f"0 on {socket.gethostname()} owner",
+        *(f"{client} on {MARKUP} read-only" for client in (4, 3, 2))])
+    page.wait_for_text("#volume-table [data-label=Clients]", "1 more")
+    cluster.delete_all_volumes()
+
+
 def check_dead_gateway(cluster: Cluster, page: Page) -> None:
     for gateway in cluster.get_node_names("gateway"):
         cluster.create_attached_volume(f"on-{gateway}", MIB, "--gateway", gateway)
@@ -270,6 +283,7 @@ def test_marks_stale_figures(start_cluster: Callable[..., Cluster], page: Page) 
 
     check_frozen_server(cluster, page)
     check_stalled_writes(cluster, page)
+    check_clients(cluster, page)
     check_dead_gateway(cluster, page)
     check_lost_quorum(cluster, page)
     check_killed_server(cluster, page)

@@ -61,10 +61,7 @@ def test_write_is_repeated_after_a_failed_verification(start_cluster):
         cluster.kill_nodes(*STORAGE_NAMES)
         for name in STORAGE_NAMES:
             (cluster.directory / name / "copy").replace(cluster.directory / name / "disk")
-        # A slow gateway has no chunk to verify yet, in which case the test passes.
-        deadline = time.monotonic() + 30
-        wait_until(lambda: "commit not applied" in cluster.read_logs()["gateway-0"]
-                   or time.monotonic() > deadline, "the verification fails")
+        assert not client.poll_reply(cookie, 5), "the write was acknowledged without a quorum"
     finally:
         cluster.resume_nodes(*follower_names)
     cluster.start_nodes(*STORAGE_NAMES)

@@ -11,7 +11,8 @@ from test_hypervisor_settings import attach_through_relay
 
 
 def assert_detach_is_refused(cluster):
-    assert "a writer" in cluster.run("volume", "detach", "vm", expected_status=1).stderr
+    message = cluster.run("volume", "detach", "vm", expected_status=1).stderr
+    assert "a writer" in message or "is the owner" in message
 
 
 @pytest.mark.skipif(not CAN_PARTITION, reason="nft needs root")

@@ -1,4 +1,4 @@
-"""The thread of a restarted relay that resumes a libvirt domain."""
+"""A libvirt domain continues after its relay is killed or upgraded."""
 
 import contextlib
 import os
@@ -12,11 +12,15 @@ from pathlib import Path
 import pytest
 
 from harness.client import Client
-from harness.cluster import MIB, run_caldera
+from harness.cluster import MIB, Cluster, run_caldera
 from harness.guest import run_tool
 from harness.libvirt import DAEMON_USER, run_libvirt_daemon
+from harness.relay import kill_relay_processes
+from harness.releases import run_release
 from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import wait_until
+from test_guest_ownership import has_waiter
+from test_relay_upgrade import upgrade_cluster
 
 # Prints "R". For each key, it writes to the first ("b") or second ("a") disk, and prints "W".
 BOOT_SECTOR = bytes.fromhex(
@@ -31,16 +35,18 @@ BOOT_SECTOR = bytes.fromhex(
 
 
 class TwoDiskDomain:
-    """Has written both of its disks. It is destroyed when `stack` closes."""
+    """It is destroyed when `stack` closes."""
 
-    def __init__(self, stack, cluster):
+    def __init__(self, stack, cluster, has_written=True):
         self.cluster, self.stack = cluster, stack
         self.directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         self.uri = stack.enter_context(run_libvirt_daemon(self.directory))
         self.daemons = stack.enter_context(contextlib.ExitStack())
         self.console_path = self.directory / "console.log"
         cluster.run("volume", "create", "system", "data", "--size", 16 * MIB)
-        Client(cluster.attach("system")).write(0, BOOT_SECTOR)
+        client = Client(cluster.attach("system"))
+        client.write(0, BOOT_SECTOR)
+        client.handle.shutdown()
         disks = cluster.run("volume", "attach", "system", "data", "--format=libvirt").stdout
         self.socket_paths = [part.split("'")[0] for part in disks.split("socket='")[1:]]
         for order, name in enumerate(["vda", "vdb"], 1):  # The BIOS has only the bootable disks.
@@ -54,7 +60,7 @@ class TwoDiskDomain:
         self.run_virsh("create", self.directory / "domain.xml")
         stack.callback(self.run_virsh, "destroy", "guest")
         wait_until(lambda: "R" in self.console_path.read_text(), "the domain boots")
-        for disk_index in range(2):
+        for disk_index in range(2 if has_written else 0):
             self.begin_write(disk_index)
             wait_until(lambda: self.count_writes() > disk_index, "the domain writes")
 
@@ -70,22 +76,18 @@ class TwoDiskDomain:
     def count_writes(self):
         return self.console_path.read_text().count("W")
 
-    def get_relay_pid(self, disk_index):
-        return next(relay["pid"] for relay in self.cluster.run_json("relay", "list")
-                    if relay["socket"] == self.socket_paths[disk_index])
+    def kill_relay(self, disk_index, kills_store=True):
+        kill_relay_processes(next(relay for relay in self.cluster.run_json("relay", "list")
+                                  if relay["socket"] == self.socket_paths[disk_index]), kills_store)
 
-    def kill_relay(self, disk_index):
-        os.kill(self.get_relay_pid(disk_index), signal.SIGKILL)
-        wait_until(lambda: not self.get_relay_pid(disk_index), "the relay exits")
-
-    def start_relays(self):
+    def start_relays(self, command="start"):
         """Their calls of virsh are recorded for count_virsh_calls()."""
         wrapper_path = self.directory / "virsh"
         wrapper_path.write_text(f'#!/bin/sh\necho "$@" >> {self.directory}/calls\n'
                                 f'exec {shutil.which("virsh")} "$@"\n')
         wrapper_path.chmod(0o755)
         (self.directory / "calls").touch()
-        run_caldera("relay", "start", env=os.environ | {
+        run_caldera("relay", command, env=os.environ | {
             "LIBVIRT_DEFAULT_URI": self.uri, "PATH": f"{self.directory}:{os.environ['PATH']}"})
 
     def count_virsh_calls(self, command):
@@ -119,7 +121,8 @@ def test_domain_stays_paused_after_an_error_of_another_disk(domain):
     domain.kill_relay(1)
     domain.start_relays()
 
-    Client(domain.cluster.attach("system")).write(MIB, b"another host")
+    [attachment] = domain.cluster.run_json("volume", "attach", "system")
+    domain.cluster.run("volume", "handover", "system", "--client", attachment["client"])
     domain.begin_write(0)
     wait_until(lambda: "I/O error" in domain.get_state(), "the write fails")
     poll_count = domain.count_virsh_calls("domstate")
@@ -138,3 +141,62 @@ def test_domain_is_resumed_after_a_restart_of_libvirtd(domain):
         time.sleep(8)
 
     wait_until(lambda: domain.count_writes() == 3, "the relay resumes the domain")
+
+
+@pytest.mark.parametrize("has_written", [False, True])
+@pytest.mark.parametrize("kills_store", [False, True])
+def test_write_during_a_kill_of_the_relay_completes(start_cluster, has_written, kills_store):
+    with contextlib.ExitStack() as stack:
+        domain = TwoDiskDomain(stack, start_cluster(**SMALL_CLUSTER), has_written)
+        write_count = domain.count_writes()
+        domain.kill_relay(0, kills_store)
+        domain.begin_write(0)
+        if kills_store:
+            wait_until(lambda: "I/O error" in domain.get_state(), "the write fails")
+        else:
+            time.sleep(1)
+            assert domain.get_state() == "running (booted)"
+        domain.start_relays()
+        wait_until(lambda: domain.count_writes() > write_count, "the write completes")
+        assert kills_store or domain.count_virsh_calls("\n") == 0
+
+
+def test_resumed_domain_does_not_replace_a_write_of_the_owner(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    with contextlib.ExitStack() as stack:
+        domain = TwoDiskDomain(stack, cluster, has_written=False)
+        source = Client(cluster.attach("system"))
+        domain.kill_relay(0)
+        domain.begin_write(0)
+        wait_until(lambda: "I/O error" in domain.get_state(), "the write fails")
+        source.write(4096, b"source")
+        domain.start_relays()
+        wait_until(lambda: "running" in domain.get_state(), "the relay resumes the domain")
+        wait_until(lambda: has_waiter(cluster, "system"), "the resent write waits")
+        source.write(MIB, b"later")
+        wait_until(lambda: "I/O error" in domain.get_state(), "the resent write fails")
+        assert (source.read(4096, 6), domain.count_writes()) == (b"source", 0)
+
+
+def test_relay_does_not_poll_for_a_domain_that_virsh_cannot_see(domain):
+    domain.kill_relay(0)
+    session_uri, domain.uri = domain.uri, "test:///default"
+    domain.start_relays()
+    domain.uri = session_uri
+    wait_until(lambda: domain.count_virsh_calls("dumpxml"), "the relay searches for the domain")
+    time.sleep(3)
+    assert domain.count_virsh_calls("\n") == 2
+
+
+@pytest.mark.previous_release
+@pytest.mark.parametrize("has_written", [False, True])
+def test_domain_survives_the_upgrade_of_its_relay(scratch_directory, has_written):
+    with (run_release("0.3.0", scratch_directory, **SMALL_CLUSTER) as old_cluster,
+          contextlib.ExitStack() as stack):
+        domain = TwoDiskDomain(stack, old_cluster, has_written)
+        upgrade_cluster(Cluster(old_cluster.directory))
+        for disk_index in (0, 1, 0):
+            write_count = domain.count_writes()
+            domain.start_relays("restart")
+            domain.begin_write(disk_index)
+            wait_until(lambda: domain.count_writes() > write_count, "the write completes")

@@ -15,6 +15,8 @@ from harness.load import run_tool
 from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
+pytestmark = pytest.mark.real_disk
+
 
 def start_command(cluster, *arguments, hangup_handler=signal.SIG_DFL):
     return subprocess.Popen(

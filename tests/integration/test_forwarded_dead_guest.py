@@ -1,5 +1,8 @@
 """The queued writes of a killed guest that used a relay."""
 
+import multiprocessing
+import os
+import signal
 import time
 
 import pytest
@@ -18,6 +21,15 @@ def begin_writes(guest, write_count=WRITE_COUNT):
     for index in range(write_count):
         guest.begin_write(index * BLOCK_SIZE, b"o" * BLOCK_SIZE)
     guest.poll_until(lambda: False, 0.3)
+
+
+def run_old_guest(uri, barrier):
+    guest = Client(uri)
+    guest.write(0, b"o" * BLOCK_SIZE)
+    barrier.wait()
+    barrier.wait()
+    begin_writes(guest, 128)
+    os.kill(os.getpid(), signal.SIGKILL)
 
 
 def count_written_blocks(client):
@@ -46,13 +58,17 @@ def test_forwarded_killed_guest_does_not_displace_its_replacement(start_cluster,
         cluster.run("volume", "limit", "vm", "--iops", 20)
         Client(cluster.attach("vm")).read(0, MIB)
         route_to(member)
-        old_guest = Client(attach_through_relay(cluster, "vm"))
-        old_guest.write(0, b"o" * BLOCK_SIZE)
+        context = multiprocessing.get_context("spawn")
+        barrier = context.Barrier(2, timeout=TIMEOUT_SECONDS)
+        old_guest = context.Process(target=run_old_guest, daemon=True,
+                                    args=(attach_through_relay(cluster, "vm"), barrier))
+        old_guest.start()
+        barrier.wait()
         replacement = Client(attach_through_relay(cluster, "vm"))
         time.sleep(2.5)
         route_to("storage-0")  # The group's address refuses connections.
-        begin_writes(old_guest, 128)
-        del old_guest
+        barrier.wait()
+        old_guest.join()
         time.sleep(1)
         cookie = replacement.begin_write(0, b"new")
         time.sleep(3)
@@ -60,3 +76,6 @@ def test_forwarded_killed_guest_does_not_displace_its_replacement(start_cluster,
 
         outcome = get_outcome(replacement, cookie, TIMEOUT_SECONDS)
         assert outcome == "ok"
+        time.sleep(2)
+        assert replacement.read(0, 3) == b"new"
+        replacement.write(0, b"new")

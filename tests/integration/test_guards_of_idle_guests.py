@@ -9,7 +9,9 @@ import pytest
 from harness.client import Client
 from harness.cluster import MIB
 from harness.gateway_group import find_holder, run_gateway_group
+from harness.qemu_disk import open_qemu_disk
 from harness.qemu_process import run_qemu
+from harness.relay import attach_for_qemu, kill_relay, run_guest, write_pattern
 from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import wait_until
 from test_detach_guard import assert_detach_is_refused
@@ -27,6 +29,20 @@ def test_detach_of_an_idle_guest_needs_force_after_a_gateway_restart(start_clust
     assert_detach_is_refused(cluster)
 
 
+@pytest.mark.parametrize("kills_store", [False, True])
+def test_detach_of_an_idle_guest_needs_force_during_a_relay_restart(start_cluster, kills_store):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    cluster.run("volume", "create", "vm", "--size", MIB)
+    with run_guest(attach_for_qemu(cluster)) as guest:
+        assert "wrote" in write_pattern(guest, 1)
+        kill_relay(cluster, kills_store)
+        assert_detach_is_refused(cluster)
+        cluster.run("relay", "start")
+        time.sleep(3)
+        assert_detach_is_refused(cluster)
+        assert "wrote" in write_pattern(guest, 2)
+
+
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_removal_of_a_killed_relay_with_an_idle_guest_needs_force(start_cluster, is_restarted):
     cluster = start_cluster(**SMALL_CLUSTER)
@@ -40,7 +56,12 @@ def test_removal_of_a_killed_relay_with_an_idle_guest_needs_force(start_cluster,
             cluster.run("relay", "start")
 
         assert "--force" in cluster.run("relay", "remove", relay["name"], expected_status=1).stderr
+    if not is_restarted:  # Only a running relay releases the ownership of an exited guest.
+        result = cluster.run("relay", "remove", relay["name"], expected_status=1)
+        assert "relay start" in result.stderr
+        cluster.run("relay", "start")
     cluster.run("relay", "remove", relay["name"])
+    cluster.run("volume", "detach", "vm")
 
 
 def test_detach_of_an_idle_guest_needs_force_after_a_move(start_cluster):
@@ -54,6 +75,29 @@ def test_detach_of_an_idle_guest_needs_force_after_a_move(start_cluster):
                                        expected_status=None).returncode == 0,
                    f"{member} is a member of the group")
         time.sleep(2)
+
+        assert_detach_is_refused(cluster)
+
+
+def test_detach_of_a_direct_guest_needs_force_after_a_gateway_restart(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    with open_qemu_disk(cluster.create_attached_volume("vm", MIB), bytes(MIB)) as guest:
+        guest.write_and_verify()
+        cluster.restart_gateways()
+        cluster.run("node", "wait", "gateway-0")
+
+        assert_detach_is_refused(cluster)
+
+
+def test_detach_of_a_direct_guest_needs_force_after_a_move(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
+    with (run_gateway_group(cluster),
+          open_qemu_disk(cluster.create_attached_volume("vm", MIB), bytes(MIB)) as guest):
+        guest.write_and_verify()
+        [member] = set(cluster.get_node_names("gateway")) - {find_holder(cluster, "vm")}
+        wait_until(lambda: cluster.run("volume", "move", "vm", "--gateway", member,
+                                       expected_status=None).returncode == 0,
+                   f"{member} is a member of the group")
 
         assert_detach_is_refused(cluster)
 

@@ -4,6 +4,7 @@ import pytest
 
 from harness.cluster import MIB
 from harness.qemu_process import run_qemu
+from test_migration_and_resize import resize_once_alone
 
 
 def attach_two_disks(cluster):
@@ -57,5 +58,6 @@ def test_resize_is_refused_until_a_migration_has_ended(cluster):
             assert get_disk_sizes(guest) == [16 * MIB]
 
         source.finish_migration(destination)
-        cluster.run("guest", "resize", "--qmp", destination.qmp_path)
+        source.process.terminate()
+        resize_once_alone(cluster, destination)
         assert destination.run_io("write -P 7 24M 4k").startswith("wrote")

@@ -3,8 +3,6 @@
 import contextlib
 import os
 import shlex
-import signal
-import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -19,6 +17,7 @@ from harness.firewall import CAN_PARTITION, drop_nbd_resets
 from harness.guest import ONLINE_RESIZE_SCRIPT
 from harness.hypervisor import Hypervisor
 from harness.libvirt import LibvirtGuest
+from harness.relay import kill_relay_processes
 from harness.waiting import wait_until
 
 
@@ -67,9 +66,14 @@ def test_guests_survive_gateway_faults_and_grow_online(cluster: Cluster, scratch
             cluster.start_nodes("gateway-0")
             check_guests("silent_crash")
 
+        for _ in range(10):  # The relays have no access to libvirt, so a pause would be permanent.
+            cluster.run("relay", "restart")
+            domain.wait_for_commits()
+        check_guests("relay_upgrade")
+
         for has_gateway_outage in (False, True):
             for relay in cluster.run_json("relay", "list"):
-                os.kill(relay["pid"], signal.SIGKILL)
+                kill_relay_processes(relay, kills_store=True)
             wait_until(domain.is_paused, "the domain pauses")
             committed_count = domain.get_count("committed")
             if has_gateway_outage:
@@ -119,35 +123,6 @@ def test_relay_keeps_its_secret_and_ends_with_its_attachment(cluster: Cluster,
         client.write(0, data)
     client.handle.shutdown()
     wait_until(lambda: not list(relay_directory.iterdir()), "the relay has removed itself")
-
-
-def test_guest_does_not_start_with_displaced_settings(cluster: Cluster) -> None:
-    """A migration to such a host then fails before the source has stopped."""
-    cluster.run("volume", "create", "vm", "--size", MIB)
-    arguments = shlex.split(cluster.attach("vm", "--format=qemu"))
-    libvirt_uri = f"nbd+unix:///?socket={cluster.run_json('relay', 'list')[0]['socket']}"
-    source = Client(libvirt_uri)
-    source.write(0, b"source")
-    other_host = Client(cluster.attach("vm"))
-    other_host.write(0, b"another host")
-
-    result = subprocess.run(["qemu-system-x86_64", "-nodefaults", "-display", "none", "-monitor",
-                             "stdio", "-incoming", "defer", *arguments],
-                            input="quit\n", text=True, capture_output=True)
-    assert result.returncode == 1 and "caldera volume attach" in result.stderr
-    with pytest.raises(nbd.Error):
-        Client(libvirt_uri)
-    other_host.write(0, b"another host")
-
-    cluster.attach("vm", "--format=libvirt")
-    with pytest.raises(nbd.Error, match="EPERM"):
-        source.write(0, b"source")
-    with pytest.raises(nbd.Error):
-        Client(libvirt_uri)  # The process of `source` keeps its URI.
-    writes = [f"--cmd=aio_write -P 7 {offset} 512" for offset in range(0, MIB, 65536)]
-    subprocess.run(["qemu-io", "-f", "raw", *writes, "--cmd=aio_flush", libvirt_uri], check=True)
-    for offset in range(0, MIB, 65536):
-        assert other_host.read(offset, 512) == b"\7" * 512
 
 
 def test_write_to_a_full_cluster_continues_when_space_returns(

@@ -263,7 +263,6 @@ def test_clones_share_the_cached_blocks_of_their_image(cluster: Cluster) -> None
         for offset in range(0, len(contents), 512 * KIB):
             assert_same_data(client.read(offset, 512 * KIB), contents[offset:offset + 512 * KIB])
 
-    # Each of the two gateway threads has its own cache.
     assert cluster.get_counter("network_bytes_sent", role="storage") - sent_bytes < 32 * MIB
 
 

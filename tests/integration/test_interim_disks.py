@@ -23,19 +23,15 @@ def read_on_original_disks(cluster, uri):
     return get_outcome(client, cookie, 20)
 
 
-def destage_after_copying_disks(cluster, runs_on_copies):
-    """Returns the URI of the destaged volume. The unused disk files are named "original"."""
+def destage_after_restart(cluster, prepare_disk):
+    """Returns the URI of the destaged volume. `prepare_disk` gets each stopped node's name."""
     uri = cluster.create_attached_volume("vm", MIB)
     client = Client(uri)
     for offset in range(0, MIB, 8 * BLOCK_SIZE):
         client.write(offset, b"a" * BLOCK_SIZE)
     cluster.kill_nodes("gateway-0", "worker-0", *INTERIM_NAMES)
     for name in INTERIM_NAMES:
-        disk, unused_disk = cluster.directory / name / "disk", cluster.directory / name / "original"
-        if runs_on_copies:
-            shutil.copy(disk.rename(unused_disk), disk)
-        else:
-            shutil.copy(disk, unused_disk)
+        prepare_disk(name)
     cluster.start_nodes(*INTERIM_NAMES)
     cluster.run("node", "wait", *INTERIM_NAMES)
     cluster.start_nodes("gateway-0", "worker-0")
@@ -47,9 +43,29 @@ def destage_after_copying_disks(cluster, runs_on_copies):
 
 def test_destaged_blocks_survive_a_period_on_complete_copies(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
-    uri = destage_after_copying_disks(cluster, runs_on_copies=True)
+
+    def switch_to_copy(name):
+        disk = cluster.directory / name / "disk"
+        shutil.copy(disk.rename(disk.with_name("original")), disk)
+
+    uri = destage_after_restart(cluster, switch_to_copy)
 
     assert read_on_original_disks(cluster, uri) == "ok"
+
+
+def test_reads_fail_after_four_rollbacks_until_the_newer_disks_return(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    uri = destage_after_restart(cluster, lambda name: shutil.copy(
+        cluster.directory / name / "disk", cluster.directory / name / "original"))
+    for name in INTERIM_NAMES:
+        (cluster.directory / name / "newer").hardlink_to(cluster.directory / name / "disk")
+
+    assert read_on_original_disks(cluster, uri) == "EIO"
+
+    for name in INTERIM_NAMES:
+        (cluster.directory / name / "newer").rename(cluster.directory / name / "original")
+    assert read_on_original_disks(cluster, uri) == "ok"
+    assert Client(uri).read(0, MIB).count(b"a") == MIB // 8
 
 
 def test_chunk_survives_the_repair_of_a_dead_node_onto_a_fourth_interim_disk(start_cluster):

@@ -1,6 +1,7 @@
 """Inventories as operators type and edit them."""
 
 import json
+import re
 import subprocess
 import tomllib
 from pathlib import Path
@@ -25,6 +26,25 @@ def write_inventory(directory, inventory):
 
 def set_first_storage_rack(text):
     return EXAMPLE.replace("1.1:7400   rack=rack-a", f"1.1:7400 rack={text}")
+
+
+def test_inventory_of_the_benchmarks_works_as_typed(scratch_directory):
+    manual = (REPOSITORY_DIRECTORY / "bench/README.md").read_text()
+    (commands,) = (block for block in re.findall(r"(?s)```sh\n(.*?)```", manual)
+                   if "cluster init" in block)
+
+    subprocess.run(["bash", "-ec", 'caldera() { "$0" "$@"; }\n' + commands, BINARY],
+                   cwd=scratch_directory, check=True)
+
+    assert len(list(scratch_directory.glob("cluster/hosts/*/*.toml"))) == 37
+
+
+@pytest.mark.parametrize("hosts", ["10.0.1.010", "a.example,10.0.120", "a.example,"])
+def test_certificate_is_not_issued_for_a_malformed_host(scratch_directory, hosts):
+    result = run_caldera("credentials", "create", "gateway-0", "--hosts", hosts,
+                         "--dir", scratch_directory, expected_status=2)
+    assert f'"{hosts.split(",")[-1]}"' in result.stderr
+    assert not list(scratch_directory.iterdir())
 
 
 @pytest.mark.parametrize("rack", ["rack-a,", "rack-a;", "rack-a#new"])

@@ -49,6 +49,9 @@ def test_migration_survives_gateway_faults(hypervisor: Hypervisor,
         source.wait_for_commits()
         source.set_migration_bandwidth(GIB)
         source.wait_for_migration_status("completed")
+        if attaches_separately:
+            last_client = cluster.run_json("volume", "info", "vm")["clients"][-1]["client"]
+            cluster.run("volume", "handover", "vm", "--client", last_client)
         hypervisor.check_snapshot(destination, f"vm@{destination_member}")
         previous_source, source = source, destination
 

@@ -6,6 +6,7 @@ import socket
 import ssl
 import struct
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -51,10 +52,13 @@ def test_relay_verifies_host_and_role(scratch_directory: Path, role: str,
     run_tool(BINARY, "credentials", "create", "server", "--dir", scratch_directory, "--role", role,
              *(["--hosts", certificate_host] if certificate_host else []))
     secret = os.urandom(16).hex()
-    with socket.create_server(("127.0.0.1", 0)) as listener:
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as executor:
+        # `relay add` queries the flags of the export, on a connection of its own.
+        query = executor.submit(receive_tls_option, listener, scratch_directory / "server.pem")
         arguments = run_tool(BINARY, "relay", "add", "--format=qemu", "--authority",
                              scratch_directory / "authority.crt",
                              input=f"nbds://{uri_host}:{listener.getsockname()[1]}/1-1-{secret}")
+        assert (secret.encode() in query.result()) == is_accepted
         with subprocess.Popen(["qemu-img", "info", "--image-opts", arguments.split()[1]]) as guest:
             try:
                 option = receive_tls_option(listener, scratch_directory / "server.pem")

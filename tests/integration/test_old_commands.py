@@ -1,4 +1,4 @@
-"""Commands of release 0.2.0 on a cluster with format version 3."""
+"""Commands of release 0.3.0 on a cluster with format version 4."""
 
 import pytest
 
@@ -13,7 +13,7 @@ COMMANDS = ["volume list", "node drain storage-0", "volume create new --size 1M"
 
 
 def test_old_command_fails_after_the_finalization(scratch_directory):
-    with run_release("0.2.0", scratch_directory) as old:
+    with run_release("0.3.0", scratch_directory) as old:
         new = Cluster(old.directory)
         old.stop_all()
         new.start_all()
@@ -29,7 +29,7 @@ def test_old_command_fails_after_the_finalization(scratch_directory):
 
 
 def test_old_recovery_does_not_overwrite_the_replicas_that_refuse_it(scratch_directory):
-    with run_release("0.2.0", scratch_directory) as old:
+    with run_release("0.3.0", scratch_directory) as old:
         new, backup = Cluster(old.directory), old.directory / "metadata.backup"
         uri = old.create_attached_volume("vm", "1M")
         old.run("metadata", "backup", backup)

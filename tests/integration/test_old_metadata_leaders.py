@@ -1,4 +1,4 @@
-"""Commands while a metadata node of release 0.2.0 leads a group."""
+"""Commands while a metadata node of release 0.3.0 leads a group."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -34,14 +34,14 @@ def try_rename(cluster, timeout_seconds):
 
 
 def test_rename_waits_for_witnesses_under_an_old_cluster_leader(scratch_directory):
-    with run_release("0.2.0", scratch_directory, **SMALL_CLUSTER) as old:
+    with run_release("0.3.0", scratch_directory, **SMALL_CLUSTER) as old:
         new = upgrade_before_outage(old, ["metadata-1", "metadata-2"])
 
         assert not try_rename(new, 4), "the rename was acknowledged with 3 witnesses"
 
 
 def test_waiting_rename_ends_under_an_old_shard_leader(scratch_directory):
-    with run_release("0.2.0", scratch_directory, **SMALL_CLUSTER | {"metadata_nodes": 7}) as old:
+    with run_release("0.3.0", scratch_directory, **SMALL_CLUSTER | {"metadata_nodes": 7}) as old:
         new = upgrade_before_outage(old, ["metadata-0", "metadata-1"])
         with ThreadPoolExecutor(1) as executor:
             is_renamed = executor.submit(try_rename, new, 20)
@@ -53,7 +53,7 @@ def test_waiting_rename_ends_under_an_old_shard_leader(scratch_directory):
 
 
 def test_usage_lists_dependents_under_an_old_shard_leader(scratch_directory):
-    with run_release("0.2.0", scratch_directory, **SMALL_CLUSTER) as old:
+    with run_release("0.3.0", scratch_directory, **SMALL_CLUSTER) as old:
         old.run("volume", "create", "image", "--size", MIB)
         old.run("snapshot", "create", "image@first")
         old.run("volume", "clone", "image@first", "vm")

@@ -56,6 +56,13 @@ def test_executable_is_stripped_and_runs(root: Path) -> None:
     assert run_program(root / "usr/bin/caldera", "--version") == run_program(BINARY, "--version")
 
 
+def test_package_depends_on_the_shared_openssl_libraries(root: Path) -> None:
+    dynamic_section = run_program("readelf", "--dynamic", root / "usr/bin/caldera")
+    assert "[libssl.so.3]" in dynamic_section and "[libcrypto.so.3]" in dynamic_section
+    assert "libssl3" in run_program("dpkg-query", f"--root={root}", "--show",
+                                    "--showformat=${Depends}", "caldera").split()
+
+
 @pytest.mark.parametrize("role", ROLES)
 def test_example_configuration_is_valid(root: Path, scratch_directory: Path, role: str) -> None:
     """The node creates its pid file after validation, and before it opens a disk or a socket."""

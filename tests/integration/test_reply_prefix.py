@@ -5,10 +5,10 @@ import pytest
 
 from harness.client import BLOCK_SIZE, Client
 from harness.cluster import MIB
+from harness.qemu_process import format_direct_drive
+from harness.relay import read_output, run_guest
 from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import TIMEOUT_SECONDS
-from known_issues.test_refused_writers import format_direct_drive
-from test_relay_writers import read_output, run_guest
 
 
 def run_command(guest, command):
@@ -18,7 +18,9 @@ def run_command(guest, command):
 
 
 @pytest.mark.parametrize("has_source_written", [False, True])
-def test_block_status_during_the_first_write_of_a_destination(start_cluster, has_source_written):
+@pytest.mark.parametrize("is_source_open", [False, True])
+def test_block_status_during_the_first_write_of_a_destination(start_cluster, has_source_written,
+                                                              is_source_open):
     cluster = start_cluster(**SMALL_CLUSTER)
     source = Client(cluster.create_attached_volume("vm", MIB))
     source.write(0, b"before")
@@ -26,8 +28,15 @@ def test_block_status_during_the_first_write_of_a_destination(start_cluster, has
     with run_guest(drive.removeprefix("-drive if=virtio,")) as destination:
         if has_source_written:
             source.write(0, b"during the migration")
-        output = "".join(run_command(destination, command) for command in (
-            "aio_write -P 1 0 4k", "map", "aio_flush", "sleep 3000", "read -P 1 0 4k"))
+        if not is_source_open:
+            source.handle.shutdown()
+        output = "".join(run_command(destination, command)
+                         for command in ("aio_write -P 1 0 4k", "map"))
+        if is_source_open:
+            output += run_command(destination, "sleep 3000") + run_command(destination, "map")
+            source.handle.shutdown()
+        output += "".join(run_command(destination, command) for command in (
+            "map", "aio_flush", "sleep 3000", "read -P 1 0 4k"))
 
     assert "failed" not in output.lower()
 

@@ -11,7 +11,7 @@ from harness.cluster import BINARY, MIB
 from harness.load import run_tool
 from harness.relay_proxy import run_proxy
 from harness.scenarios import SMALL_CLUSTER, get_outcome, write_until_full
-from harness.waiting import TIMEOUT_SECONDS, wait_until
+from harness.waiting import TIMEOUT_SECONDS
 from known_issues.test_guest_failover import make_relay_uri
 
 SECTOR_SIZE = 512
@@ -59,7 +59,8 @@ def test_retry_after_enospc_does_not_apply_a_partial_block_twice(start_cluster):
         assert other_client.read(0, MIB) == bytes(BLOCK_SIZE) + b"w" * (MIB - BLOCK_SIZE)
 
 
-def resend_overwritten_write(start_cluster, connection_count):
+def resend_overwritten_write(start_cluster, connection_count, restarts_relay=False,
+                             size=BLOCK_SIZE):
     """Checks that the write does not apply again, and returns its outcome."""
     cluster = start_cluster(**SMALL_CLUSTER | {"disk_size": "96M"})
     cluster.run("volume", "create", "vm", "--size", 16 * MIB)
@@ -69,18 +70,21 @@ def resend_overwritten_write(start_cluster, connection_count):
         relay_pid = cluster.run_json("relay", "list")[0]["pid"]
         guest.write(0, b"a" * BLOCK_SIZE)
         proxy.forwards_replies.clear()
-        cookie = guest.begin_write(0, b"w" * BLOCK_SIZE)
-        wait_until(lambda: other_client.read(0, 1) == b"w", "the write is applied")
+        cookie = guest.begin_write(0, b"w" * size)
+        assert guest.poll_until(lambda: other_client.read(0, size) == b"w" * size)
         os.kill(relay_pid, signal.SIGSTOP)  # Prevents an early resend after a timeout.
         try:
-            other_client.write(0, b"b" * BLOCK_SIZE)
+            other_client.write(0, b"b" * size)
             add_write_records(other_relay_uri, connection_count)
         finally:
             proxy.drop_connections()
-            os.kill(relay_pid, signal.SIGCONT)
+            os.kill(relay_pid, signal.SIGKILL if restarts_relay else signal.SIGCONT)
+        if restarts_relay:
+            cluster.run("relay", "restart")
         outcome = get_outcome(guest, cookie, TIMEOUT_SECONDS)
 
         assert other_client.read(0, BLOCK_SIZE) == b"b" * BLOCK_SIZE
+        assert b"w" not in other_client.read(0, size)
         guest.write(0, b"c" * BLOCK_SIZE)
         assert other_client.read(0, BLOCK_SIZE) == b"c" * BLOCK_SIZE
         return outcome
@@ -90,3 +94,10 @@ def resend_overwritten_write(start_cluster, connection_count):
 def test_resent_write_applies_once_after_writes_of_other_connections(
         start_cluster, connection_count, expected_outcome):
     assert resend_overwritten_write(start_cluster, connection_count) == expected_outcome
+
+
+@pytest.mark.parametrize("size, connection_count, expected_outcome",
+                         [(BLOCK_SIZE, 1, "ok"), (3 * MIB, 1, "ok"), (BLOCK_SIZE, 200, "EIO")])
+def test_write_that_the_next_relay_resends_applies_once(start_cluster, size, connection_count,
+                                                        expected_outcome):
+    assert resend_overwritten_write(start_cluster, connection_count, True, size) == expected_outcome

@@ -47,7 +47,7 @@ def test_drain_ends_after_a_rolling_restart(cluster):
 
 @pytest.mark.previous_release
 def test_drain_ends_after_a_rolling_upgrade(scratch_directory):
-    with run_release("0.2.0", scratch_directory) as old:
+    with run_release("0.3.0", scratch_directory) as old:
         renew_disks(old)
         Client(old.create_attached_volume("vm", 16 * MIB)).write(0, b"d" * 16 * MIB)
         cluster = Cluster(old.directory)

@@ -1,4 +1,4 @@
-"""The upgrade from release 0.2.0, one node at a time under load."""
+"""The upgrade from release 0.3.0, one node at a time under load."""
 
 import signal
 
@@ -28,6 +28,7 @@ def exercise_clone(cluster, name, contents):
     clone.modify(5)
     cluster.run("snapshot", "create", f"{name}@kept")
     expected = bytes(clone.contents)
+    clone.client.disconnect()
     clone.reconnect(cluster.attach(name))
     clone.modify(5)
     cluster.run("volume", "detach", name, "--force")
@@ -38,7 +39,7 @@ def exercise_clone(cluster, name, contents):
 
 @pytest.mark.parametrize("is_reversed", [False, True])
 def test_guests_and_commands_work_in_every_mix_of_releases(scratch_directory, is_reversed):
-    with run_release("0.2.0", scratch_directory) as old:
+    with run_release("0.3.0", scratch_directory) as old:
         new = Cluster(old.directory)
         old.run("volume", "create", "vm", "--size", "2M")
         guest = ModelClient(attach_through_relay(old, "vm"))
@@ -51,7 +52,7 @@ def test_guests_and_commands_work_in_every_mix_of_releases(scratch_directory, is
             for index, name in enumerate(reversed(names) if is_reversed else names):
                 restart_node(new, name)
                 expected[name] = exercise_clone((old, new)[index % 2], name, base_contents)
-            assert new.get_status()["format_version"] == 2
+            assert new.get_status()["format_version"] == 3
             for cluster in (old, new):  # Each release replays what the other has logged.
                 for name in old.get_node_names("metadata"):
                     restart_node(cluster, name)
@@ -68,8 +69,8 @@ def test_guests_and_commands_work_in_every_mix_of_releases(scratch_directory, is
         new.wait_until_consistent()
 
 
-def test_forced_quorum_needs_the_upgrade_of_its_source(scratch_directory):
-    with run_release("0.2.0", scratch_directory) as old:
+def test_forced_quorum_works_in_the_middle_of_the_upgrade(scratch_directory):
+    with run_release("0.3.0", scratch_directory) as old:
         new = Cluster(old.directory)
         names = old.get_node_names("storage")
         old.kill_nodes(*names)
@@ -78,15 +79,10 @@ def test_forced_quorum_needs_the_upgrade_of_its_source(scratch_directory):
         volume.fill()
         old.kill_nodes(*old.get_node_names("metadata")[:-1])
 
-        result = new.run("metadata", "force-quorum", "--yes", expected_status=1)
-        assert "Restart them with this release" in result.stderr
-        old_names = [name for name, node in old.get_nodes().items()
-                     if node["pid"] and name not in names]
-        old.kill_nodes(*old_names)
-        new.start_nodes(*old_names)
         new.run("metadata", "force-quorum", "--yes", "--timeout", 90)
 
         new.run("node", "wait", *names)
+        assert new.get_status()["format_version"] == 3
         volume.reconnect(new.attach("vm"))
         volume.fill()
         volume.verify()

@@ -13,6 +13,8 @@ from harness.cluster import MIB, REPOSITORY_DIRECTORY
 from harness.load import create_populated_volume, run_bench, run_tool
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
+pytestmark = pytest.mark.real_disk
+
 
 @pytest.mark.sanitized
 def test_qemu_img_imports_an_ext4_image(cluster, scratch_directory):

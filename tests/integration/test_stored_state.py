@@ -16,7 +16,7 @@ from harness.stored_state import (FIXTURE_DIRECTORY, REPLACEMENT_NODE, HistoryWr
                                   load_version_2_settings)
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
-NEWEST_FORMAT_VERSION = 3
+NEWEST_FORMAT_VERSION = 4
 
 
 @contextlib.contextmanager
@@ -105,8 +105,8 @@ def test_upgrade_keeps_every_volume_and_snapshot(scratch_directory, release):
         assert " error " not in log, f"{name}:\n{log}"
 
 
-@pytest.mark.parametrize("release, is_finalized",
-                         [("0.2.0", False), ("0.2.0", True), ("0.3.0", False)])
+@pytest.mark.parametrize("is_finalized", [False, True])
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
 def test_upgrade_keeps_groups_protection_trash_and_backups(scratch_directory, release,
                                                            is_finalized):
     manifest = extract_fixture(release, scratch_directory)

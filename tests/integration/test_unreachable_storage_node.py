@@ -46,7 +46,7 @@ def test_node_that_restarts_behind_a_firewall_is_never_up(start_cluster):
 @pytest.mark.previous_release
 @pytest.mark.skipif(not CAN_PARTITION, reason="needs root")
 def test_mtu_mismatch_of_an_old_metadata_node_fails_no_storage_node(scratch_directory):
-    with run_release("0.2.0", scratch_directory) as old:
+    with run_release("0.3.0", scratch_directory) as old:
         new = Cluster(old.directory)
         new.kill_nodes(*old.get_node_names("storage"))
         host = new.get_nodes()["metadata-6"]["host"]

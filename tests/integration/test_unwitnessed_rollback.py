@@ -7,8 +7,10 @@ import pytest
 
 from harness.client import BLOCK_SIZE, Client
 from harness.cluster import MIB
+from harness.disk_copies import copy_disks, restore_disks
 from harness.firewall import CAN_PARTITION, drop_packets
 from harness.scenarios import SMALL_CLUSTER, can_read
+from harness.waiting import wait_until
 
 
 @pytest.mark.skipif(not CAN_PARTITION, reason="needs root")
@@ -44,3 +46,25 @@ def test_snapshot_waits_for_witnesses_that_count_as_down(start_cluster):
                       cluster.get_node_names("storage")):
         cluster.run("snapshot", "create", "vm@first", "--timeout", 10, expected_status=1)
     cluster.run("snapshot", "create", "vm@second")
+
+
+def test_rollback_is_reported_once_its_witnesses_start(start_cluster):
+    """Until then it is undetectable: see journal/bugs/uninformed-witnesses.md."""
+    cluster = start_cluster(**SMALL_CLUSTER)
+    metadata_names = cluster.get_node_names("metadata")
+    storage_names = cluster.get_node_names("storage")
+    uninformed_names, informed_names = storage_names[:8], storage_names[8:]
+    uri = cluster.create_attached_volume("vm", MIB)
+    client = Client(uri)
+    client.write(0, b"a" * BLOCK_SIZE)
+    cluster.kill_nodes(*uninformed_names)
+    copy_disks(cluster, metadata_names)
+    client.discard(0, BLOCK_SIZE)
+    cluster.kill_nodes(*set(cluster.get_nodes()) - set(uninformed_names))
+    restore_disks(cluster, metadata_names)
+    cluster.start_nodes(*metadata_names, *uninformed_names, "gateway-0")
+    assert can_read(uri, 120), "a cold start with 8 witnesses does not serve"
+
+    cluster.start_nodes(*informed_names)
+    wait_until(lambda: "was rolled back" in cluster.run("status", expected_status=None).stdout,
+               "status reports the rollback")

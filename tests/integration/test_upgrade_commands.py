@@ -19,7 +19,7 @@ INVENTORY = [*(f"storage-{index} storage 127.1.1.{index + 1}:7400 disk_size=32M"
              f"gateway-0 gateway 127.1.2.1:7400 write_buffer_size=32M nbd_address={SOCKET_PATH}",
              "worker-0 worker 127.1.2.2:7400"]
 SCRIPT = f"""
-install -m 640 -g caldera /cluster/hosts/*/* /etc/caldera/
+install -m 400 -o caldera /cluster/hosts/*/* /etc/caldera/
 systemctl enable --quiet --now {UNITS}
 echo '[Service]
 {{settings}}' | install -D /dev/stdin /etc/systemd/system/caldera-gateway@.service.d/group.conf

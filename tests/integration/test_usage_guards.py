@@ -46,11 +46,16 @@ def test_detach_needs_force_only_while_a_writer_is_connected(cluster: Cluster) -
 
 
 def test_failed_gateway_allows_a_detach_and_needs_force_for_its_removal(cluster: Cluster) -> None:
-    writers = [connect_writer(cluster.create_attached_volume(name, "1M", "--gateway", gateway))
-               for name, gateway in (("a", "gateway-0"), ("b", "gateway-1"), ("c", "gateway-0"))]
+    writers = [connect_writer(cluster.create_attached_volume(name, "1M", *options.split()))
+               for name, options in (("a", "--gateway=gateway-0 --shared"),
+                                     ("b", "--gateway=gateway-1 --shared"),
+                                     ("c", "--gateway=gateway-0"), ("d", "--gateway=gateway-1"))]
     cluster.kill_nodes("gateway-0")
     cluster.pause_nodes("gateway-1")
     cluster.run("volume", "detach", "a", "b")
+    for name in ("c", "d"):  # The failure of its gateway does not release an owner's lock.
+        assert "is the owner" in cluster.run("volume", "detach", name, expected_status=1).stderr
+    cluster.run("volume", "detach", "d", "--force")
     del writers
 
     message = cluster.run("node", "remove", "gateway-0", expected_status=1).stderr

@@ -56,7 +56,9 @@ def test_guest_keeps_every_committed_transaction(hypervisor: Hypervisor) -> None
     destination, socket_path = hypervisor.start_destination("vm")
     source.start_migration(socket_path)
     source.wait_for_migration_status("completed")
-    assert hypervisor.check_snapshot(destination, "vm@migration") > source.get_count("committed")
+    committed_count = source.get_count("committed")
+    source.process.terminate()
+    assert hypervisor.check_snapshot(destination, "vm@migration") > committed_count
 
     cluster.run("volume", "flatten", "vm", "--wait")
     cluster.run("volume", "delete", "image", "--yes")
@@ -92,6 +94,8 @@ def test_interrupted_migration_leaves_exactly_one_writer(hypervisor: Hypervisor)
     source.wait_for_commits()
     source.set_migration_bandwidth(GIB)
     source.wait_for_migration_status("completed")
+    last_client = cluster.run_json("volume", "info", "vm")["clients"][-1]["client"]
+    cluster.run("volume", "handover", "vm", "--client", last_client)
     hypervisor.check_snapshot(destination, "vm@gateway_killed")
 
     # A source that is resumed by mistake must not modify the disk.

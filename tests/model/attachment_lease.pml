@@ -7,7 +7,6 @@
 //   NO_RELEASE_WAIT      a gateway opens while one of its releases is unanswered
 //   NO_OPEN_WAIT         a gateway releases a listed lease while its open is unanswered
 //   NO_REVOCATION_CHECK  a gateway ignores a revocation that has overtaken the response to its open
-//   NO_EPOCH_GAP_CHECK   a gateway relies on a leader of release 0.2.0, which ignores last_epoch
 //
 // Two gateways compete for one attachment. Each open and release that has been sent may arrive at
 // any later time, any number of times, and a call ends with the response to any of its copies. A
@@ -24,7 +23,7 @@
 #ifdef NO_LAST_EPOCH
 #define CHECKS_LAST_EPOCH false
 #else
-#define CHECKS_LAST_EPOCH (!has_old_leader)
+#define CHECKS_LAST_EPOCH true
 #endif
 
 #ifdef NO_TOKEN_CHECK
@@ -51,16 +50,9 @@
 #define IS_REVOKED(lease) ((known_revocations & BIT(lease)) != 0)
 #endif
 
-#ifdef NO_EPOCH_GAP_CHECK
-#define HAS_EPOCH_GAP false
-#else
-#define HAS_EPOCH_GAP (has_old_leader && has_served[SELF] && response_epoch > opened_epoch + 1)
-#endif
-
 mtype = { IDLE, SENT, GRANTED, BUSY, FENCED };
 
 // The shard.
-bool has_old_leader = true;
 byte epoch;
 byte holder = 2;  // The gateway whose token the newest lease has.
 bool is_held;
@@ -134,7 +126,6 @@ inline deliver_release(lease) {
 // alternative runs.
 active [2] proctype run_gateway() {
   byte served_epoch;  // 0 between two leases.
-  byte opened_epoch;
   byte known_epoch;
   bool has_read_lease;
   byte known_revocations;
@@ -150,8 +141,6 @@ active [2] proctype run_gateway() {
   byte listed_destages;
 end:
   do
-  :: d_step { epoch == 0 -> has_old_leader = false }
-
   // Opens.
   :: d_step {
        !has_failed && served_epoch == 0 && open_state == IDLE && MAY_OPEN ->
@@ -164,14 +153,13 @@ end:
   :: deliver_any_open(3)
   :: d_step {
        open_state != IDLE && open_state != SENT ->
-       has_failed = open_state == FENCED || (open_state == GRANTED && HAS_EPOCH_GAP);
+       has_failed = open_state == FENCED;
        if
        :: open_state == GRANTED && !has_failed && !IS_REVOKED(response_epoch) ->
           served_epoch = response_epoch;
           has_served[SELF] = true
        :: else
        fi;
-       opened_epoch = (open_state == GRANTED -> response_epoch : opened_epoch);
        known_epoch = response_epoch;
        response_epoch = 0;
        open_state = IDLE

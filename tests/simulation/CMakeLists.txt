@@ -21,7 +21,12 @@ if(CMAKE_BUILD_TYPE STREQUAL "Release")
       fault.temporary_blank_metadata_disks fault.temporary_old_metadata_disks
       network.late_request network.late_response fault.empty_disk_in_job fault.reordered_map_loads
       lasting_fault.cut_links lasting_fault.hung_disk lasting_fault.restart_loop
-      log.ranges_narrowed rpc.retain_sources.ok process.retained_source_reads)
+      log.ranges_narrowed rpc.retain_sources.ok process.retained_source_reads
+      operation.handover operation.revoke_client guest.cancelled_migration guest.delayed_request
+      guest.direct_crash guest.displaced_start guest.duplicate_start guest.handover guest.kill
+      guest.migration guest.read_refused guest.release_by_disconnect guest.revocation
+      guest.reversed_handover guest.takeover_by_new_client guest.write_refused
+      fault.rollback_of_witnessed_commit log.commits_replayed_from_witnesses)
   add_test(NAME cluster_simulation
            COMMAND cluster_simulation --seeds 1-1250 --require ${required_counters})
 else()

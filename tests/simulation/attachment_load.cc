@@ -10,7 +10,6 @@ namespace {
 using Outcome = VolumeModel::Outcome;
 
 constexpr Duration kMaxConnectionOverlap = 1s;
-constexpr VolumeModel::WriterRank kSecondClientRank = 1U << 31;
 
 }  // namespace
 
@@ -26,36 +25,28 @@ void AttachmentLoad::start() {
 
 void AttachmentLoad::finish_revocation() {
   is_revoked_ = true;
+  finish_handover();
+}
+
+void AttachmentLoad::finish_handover() {
+  is_fenced_ = true;
   model_->fence_writes();
 }
 
 Task<bool> AttachmentLoad::write_once(CellRange range) {
-  const auto connection = co_await open_connection(true);
+  const auto connection = co_await open_connection();
   if (!connection) {
     co_return false;
   }
   co_return co_await send_write(*connection, nbd::Command::kWrite, range);
 }
 
-// The first client also reconnects after the second has connected, and after that has displaced it.
-bool AttachmentLoad::draw_second_client(bool must_write) {
-  if (has_second_client_connected_) {
-    return must_write || context_.random.draw_bool(0.8);
-  }
-  // A client that has never written is not displaced, and would outrank the second.
-  has_second_client_connected_ =
-      target_.second_uri && highest_acknowledged_rank_ != 0 && context_.random.draw_bool(0.3);
-  return has_second_client_connected_;
-}
-
 // Returns null if the gateway refuses the export.
-Task<std::unique_ptr<AttachmentLoad::Connection>> AttachmentLoad::open_connection(bool must_write) {
+Task<std::unique_ptr<AttachmentLoad::Connection>> AttachmentLoad::open_connection() {
   const Semaphore::Permit permit = co_await connect_lock_.acquire();
   const bool was_revoked = is_revoked_;
   const uint32_t cell_count = model_->get_cell_count();
-  const bool is_second_client = draw_second_client(must_write);
-  auto client = co_await connect_with_retries(context_.network,
-                                              is_second_client ? *target_.second_uri : target_.uri);
+  auto client = co_await connect_with_retries(context_.network, target_.uri);
   if (!client) {
     if (!is_revocation_requested_) {
       context_.report.record_violation("{}: connect: {}", target_.volume, client.error());
@@ -71,9 +62,8 @@ Task<std::unique_ptr<AttachmentLoad::Connection>> AttachmentLoad::open_connectio
                                      target_.volume, (*client)->get_size(),
                                      get_cell_offset(cell_count));
   }
-  const uint64_t rank = uint64_t{target_.generation} << 32 |
-                        (is_second_client ? kSecondClientRank : 0) |
-                        (target_.is_shared ? 0 : ++connection_count_);
+  const uint64_t rank =
+      uint64_t{target_.generation} << 32 | (target_.is_shared ? 0 : ++connection_count_);
   co_return std::make_unique<Connection>(*std::move(client), rank, cell_count);
 }
 
@@ -194,7 +184,7 @@ Task<bool> AttachmentLoad::send_write(Connection& connection, nbd::Command comma
                                       CellRange range) {
   Report& report = context_.report;
   const WriteId id = command == nbd::Command::kWrite ? ++context_.last_write_id : kZeros;
-  const bool must_be_rejected = is_revoked_ || connection.rank < highest_acknowledged_rank_;
+  const bool must_be_rejected = is_fenced_ || connection.rank < highest_acknowledged_rank_;
   highest_sent_rank_ = std::max(highest_sent_rank_, connection.rank);
   VolumeModel::Write& write = model_->start_write(id, range, connection.rank);
   if (must_be_rejected) {
@@ -238,7 +228,7 @@ Outcome AttachmentLoad::classify_reply(const Result<Buffer>& reply, CellRange ra
                                                        : "client.write_fenced");
     return Outcome::kRejected;
   }
-  if (code == ErrorCode::kNoSpace && context_.options.may_run_out_of_space) {
+  if (code == ErrorCode::kNoSpace && context_.may_run_out_of_space()) {
     report.increment_counter("client.write_without_space");
   } else if (!context_.is_explained_read_error(reply, range)) {
     report.record_violation("{}: write: {}", target_.volume, reply.error());

@@ -10,16 +10,14 @@
 
 namespace caldera::simulation {
 
-// The NBD clients of one attachment of a volume. It checks every reply against the model.
+// The NBD connections of one direct client of a volume. It checks every reply against the model.
 class AttachmentLoad {
  public:
   struct Target {
     std::string volume;
     nbd::Uri uri;
     bool is_shared = false;
-    uint32_t generation = 0;  // Higher for each later attachment of the volume.
-    std::optional<nbd::Uri>
-        second_uri;  // Of another client, which displaces the first at some time.
+    uint32_t generation = 0;  // Higher for each later client of the volume.
   };
 
   AttachmentLoad(WorkloadContext& context, std::shared_ptr<VolumeModel> model, Target target);
@@ -36,6 +34,9 @@ class AttachmentLoad {
   void begin_revocation() { is_revocation_requested_ = true; }
   void finish_revocation();
 
+  // The alternative to finish_revocation() after which reads may still succeed.
+  void finish_handover();
+
   // Writes `range` on a new connection. Returns whether the write was acknowledged.
   Task<bool> write_once(CellRange range);
 
@@ -49,8 +50,7 @@ class AttachmentLoad {
 
   enum class Access { kReadOnly, kReadWrite };
 
-  bool draw_second_client(bool must_write);
-  Task<std::unique_ptr<Connection>> open_connection(bool must_write = false);
+  Task<std::unique_ptr<Connection>> open_connection();
   Task<> replace_connections(Access access);
   Task<> use_connection(std::unique_ptr<Connection> connection, Access access, Instant end_time);
   Task<> send_requests(Connection& connection, Access access, uint32_t request_count);
@@ -70,8 +70,8 @@ class AttachmentLoad {
   uint32_t connection_count_ = 0;
   VolumeModel::WriterRank highest_sent_rank_ = 0;
   VolumeModel::WriterRank highest_acknowledged_rank_ = 0;
-  bool has_second_client_connected_ = false;
   bool is_revocation_requested_ = false;
+  bool is_fenced_ = false;
   bool is_revoked_ = false;
   TaskScope tasks_;
 };

@@ -1,6 +1,7 @@
 #include "simulation/cluster.h"
 
 #include "management/status.h"
+#include "metadata/shard/shard_state_machine.h"
 #include "nbd/wire.h"
 #include "simulation/ledger_traffic.h"
 #include "simulation/load_balancer.h"
@@ -21,6 +22,7 @@ MonitoredDisk::Image Node::swap_disk(MonitoredDisk::Image image) {
 
 Cluster::Cluster(uint64_t seed, ClusterConfiguration configuration, SimulatorOptions options)
     : configuration_(std::move(configuration)), simulator_(seed, options) {
+  ShardStateMachine::enable_invariant_checks();
   add_nodes(NodeRole::kMetadata,
             configuration_.metadata_node_count + configuration_.spare_metadata_node_count);
   add_nodes(NodeRole::kStorage, configuration_.storage_node_count);

@@ -6,7 +6,7 @@
 
 #include "management/context.h"
 #include "management/nodes.h"
-#include "management/replica_survey.h"
+#include "management/recovery/replica_survey.h"
 #include "metadata/metadata_server.h"
 #include "simulation/cell_ledger.h"
 #include "simulation/gateway_threads.h"

@@ -54,7 +54,7 @@ Task<Status> DiskPair::write_sequence() {
       acknowledged_value_ = value;
     } else if (has_error(reply, ErrorCode::kUnavailable)) {
       client = nullptr;
-    } else if (!has_error(reply, ErrorCode::kNoSpace) || !context_.options.may_run_out_of_space) {
+    } else if (!has_error(reply, ErrorCode::kNoSpace) || !context_.may_run_out_of_space()) {
       co_return std::unexpected(reply.error());
     }
     co_await sleep_for(context_.random.draw_duration(0s, kMaxWriteInterval));

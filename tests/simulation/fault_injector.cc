@@ -51,11 +51,13 @@ std::span<const FaultInjector::FaultType> FaultInjector::get_fault_types() {
       {"temporary_old_metadata_majority", &FaultInjector::mount_old_metadata_majority, true},
       {"empty_metadata_disks_in_vacancy", &FaultInjector::erase_metadata_disks_during_vacancy,
        true},
+      {"old_metadata_disks_from_vacancy", &FaultInjector::restore_metadata_disks_from_vacancy},
       {"packet_loss", &FaultInjector::lose_packets},
       {"late_messages", &FaultInjector::delay_messages},
       {"requests_after_takeover", &FaultInjector::delay_requests_across_takeover},
       {"empty_disk_in_job", &FaultInjector::erase_disk_during_job},
       {"empty_disk_in_commit", &FaultInjector::erase_disk_during_commit},
+      {"rollback_of_witnessed_commit", &FaultInjector::roll_back_witnessed_commit},
       {"reordered_map_loads", &FaultInjector::reorder_map_loads},
   };
   return kTypes;

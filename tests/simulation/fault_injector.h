@@ -93,6 +93,7 @@ class FaultInjector {
   // Faults at one step of a protocol.
   bool erase_disk_during_job();
   bool erase_disk_during_commit();
+  bool roll_back_witnessed_commit();
   bool reorder_map_loads();
 
   // Process faults.
@@ -117,6 +118,7 @@ class FaultInjector {
   bool restore_old_storage_disks_in_partition();
   bool erase_disk();
   bool erase_metadata_disks_during_vacancy();
+  bool restore_metadata_disks_from_vacancy();
   bool damage_sectors();
   bool damage_stripe();
   bool mount_blank_disks();
@@ -146,8 +148,8 @@ class FaultInjector {
   void block_reconciliation(const NodeList& nodes, Duration duration);
   bool terminate_gateway_process(Node& node, Duration downtime);
   bool pause_process(Node& node, Duration duration);
-  // Whether every disk, and every copy of one, has the newest format.
-  bool has_newest_format() const;
+  // A lower bound for the format of every disk, and of every copy of one.
+  FormatVersion get_initial_format_version() const;
   bool may_damage(Node& node, const CellLedger::CellList& cells) const;
   // Cuts the power of `node`, applies `damage` to its disk, and restarts it after `downtime`.
   bool damage_disk(Node& node, Duration downtime, const Action& damage);

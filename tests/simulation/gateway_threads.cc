@@ -34,16 +34,6 @@ class DelayedMailbox {
   }};
 };
 
-// Stands for a thread's CPU clock, whose rate changes at random so that volumes migrate.
-auto make_cpu_clock(Random& random) {
-  return [&random, time = Duration(), is_overloaded = false]() mutable {
-    if (random.draw_below(16) == 0) {
-      is_overloaded = random.draw_below(3) == 0;
-    }
-    return time += is_overloaded ? ThreadBalancer::kSampleInterval : Duration();
-  };
-}
-
 }  // namespace
 
 Task<Status> run_gateway(Runtime runtime, GatewayOptions options, GatewayThreads threads,
@@ -53,33 +43,26 @@ Task<Status> run_gateway(Runtime runtime, GatewayOptions options, GatewayThreads
   options.group.member_address = format_address(nbd_address);
   options.process_lock_id = options.name;
   options.process_nonce = runtime.random();
-  ThreadGroup group(threads.count);
+  BackgroundPool background_pool;
   std::deque<DelayedMailbox> mailboxes;
-  std::deque<Gateway> gateways;
-  for (size_t index = 0; index < threads.count; ++index) {
-    DelayedMailbox& mailbox = mailboxes.emplace_back(runtime.random, threads.max_post_delay);
-    gateways.emplace_back(
-        runtime, runtime.network, options,
-        GatewayThreadOptions{group, index, mailbox.get_executor(), make_cpu_clock(runtime.random)});
-  }
+  const auto create_executor = [&] {
+    return mailboxes.emplace_back(runtime.random, threads.max_post_delay).get_executor();
+  };
+  Gateway gateway(runtime, runtime.network, options,
+                  {background_pool, threads.count > 1, create_executor(), nullptr});
   std::deque<BackgroundThread> background_threads;
-  while (background_threads.size() < group.get_background_thread_count()) {
-    DelayedMailbox& mailbox = mailboxes.emplace_back(runtime.random, threads.max_post_delay);
-    background_threads.emplace_back(runtime, options.metadata_addresses,
-                                    group.get_background_pool(), mailbox.get_executor());
+  while (threads.count > 1 && background_threads.size() < threads.count) {
+    background_threads.emplace_back(runtime, options.metadata_addresses, background_pool,
+                                    create_executor());
   }
   TaskScope heartbeats;
-  heartbeats.spawn(gateways.front().send_heartbeats(nbd_address));
+  heartbeats.spawn(gateway.send_heartbeats(nbd_address));
   TaskScope acceptor;
   acceptor.spawn(accept_nbd_clients(std::move(listener),
-                                    std::bind_front(&ThreadGroup::route_connection, &group)));
+                                    std::bind_front(&Gateway::adopt_connection, &gateway)));
   co_await termination_requested.wait();
   acceptor.cancel_all();
-  TaskScope stops;
-  for (Gateway& gateway : gateways) {
-    stops.spawn(gateway.stop());
-  }
-  co_await stops.join();
+  co_await gateway.stop();
   co_return Status();
 }
 

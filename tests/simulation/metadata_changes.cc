@@ -19,13 +19,12 @@ bool FaultInjector::rebalance_metadata() {
 }
 
 bool FaultInjector::finalize_upgrade() {
-  return !has_newest_format() &&
+  return get_initial_format_version() < kNewestFormatVersion &&
          start_metadata_change(management::finalize_upgrade(cluster_.make_context()));
 }
 
-bool FaultInjector::has_newest_format() const {
-  return cluster_.get_configuration().metadata.cluster.initial_format_version ==
-         kNewestFormatVersion;
+FormatVersion FaultInjector::get_initial_format_version() const {
+  return cluster_.get_configuration().metadata.cluster.initial_format_version;
 }
 
 bool FaultInjector::start_metadata_change(Task<Status> change) {

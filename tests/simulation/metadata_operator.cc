@@ -2,8 +2,8 @@
 
 #include <sstream>
 
-#include "management/quorum_diagnosis.h"
-#include "management/recovery.h"
+#include "management/recovery/quorum_diagnosis.h"
+#include "management/recovery/recovery.h"
 #include "management/status.h"
 
 namespace caldera::simulation {

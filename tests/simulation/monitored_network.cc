@@ -45,6 +45,7 @@ class MonitoredStream final : public Stream {
   ~MonitoredStream() override { flush(); }
 
   void notify_when_readable(Runnable& reader) override { stream_->notify_when_readable(reader); }
+  bool is_closed_by_peer() const override { return stream_->is_closed_by_peer(); }
   bool is_output_acknowledged() const override { return stream_->is_output_acknowledged(); }
   std::string get_peer_name() const override { return stream_->get_peer_name(); }
 

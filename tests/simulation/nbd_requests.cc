@@ -1,23 +1,9 @@
 #include "simulation/nbd_requests.h"
 
+#include "protocol/client_tag.h"
+
 namespace caldera::simulation {
 namespace {
-
-// A host without power never answers, so each attempt needs a timeout.
-constexpr Duration kAttemptTimeout = 8s;
-constexpr Duration kRetryDelay = 200ms;
-
-// Calls `start_attempt` until its Task ends in time with a result other than kUnavailable.
-template <typename T>
-Task<Result<T>> retry_while_unavailable(std::function<Task<Result<T>>()> start_attempt) {
-  while (true) {
-    auto result = co_await run_until_deadline(start_attempt(), get_time() + kAttemptTimeout);
-    if (result && !has_error(*result, ErrorCode::kUnavailable)) {
-      co_return *std::move(result);
-    }
-    co_await sleep_for(kRetryDelay);
-  }
-}
 
 Task<Result<CellValues>> try_read_export(Network& network, nbd::Uri uri, CellRange range) {
   CO_ASSIGN_OR_RETURN(const auto client, co_await nbd::Client::connect(network, std::move(uri)));
@@ -84,6 +70,10 @@ Task<Result<std::vector<CellRange>>> try_find_holes(Network& network, nbd::Uri u
 }
 
 }  // namespace
+
+ClientId parse_client_number(const nbd::Uri& uri) {
+  return get_client_number(parse_export_name(uri.export_name).value().client);
+}
 
 Task<Result<std::unique_ptr<Stream>>> connect_for_block_status(Network& network, nbd::Uri uri) {
   CO_ASSIGN_OR_RETURN(auto stream, co_await network.connect(uri.address));

@@ -57,6 +57,7 @@ ResponseObserver ProtocolMonitor::observe_request(const Request& request) {
     return {};
   }
   return [this, name, ends = check_request(request), erased = find_erased_fragment(request),
+          unverified = list_unverified_fragments(request),
           check_response = create_response_check(request)](const Result<std::string_view>& body) {
     report_.increment_counter(fmt::format("rpc.{}.{}", name, format_result(body)));
     if (!body) {
@@ -65,6 +66,10 @@ ResponseObserver ProtocolMonitor::observe_request(const Request& request) {
     if (erased) {
       report_.record_violation("a {} edit references fragment {}, which was erased before", name,
                                *erased);
+    }
+    for (const FragmentId& id : unverified) {
+      report_.record_violation(
+          "a {} edit references the unverified fragment {} of a replaced incarnation", name, id);
     }
     for (const auto& [fragment, length] : ends) {
       uint64_t& durable_length = fragments_.at(fragment).durable_length;
@@ -102,6 +107,41 @@ std::optional<FragmentId> ProtocolMonitor::find_erased_fragment(const Request& r
   return request.method_id == methods::kCommit.id ? std::nullopt : erased;
 }
 
+std::function<void(std::string_view)> ProtocolMonitor::observe_announcement(
+    const Request& request) {
+  return [this, message = parse_message<proto::ReportMissingRequest>(request.body),
+          send_time = simulator_.get_time()](std::string_view body) {
+    const Incarnation incarnation = parse_message<proto::ReportMissingResponse>(body).incarnation();
+    if (message.has_announcement() && incarnation == message.announcement().incarnation()) {
+      announcements_[{ShardId(message.shard()), NodeId(message.announcement().node())}] = {
+          incarnation, send_time};
+    }
+  };
+}
+
+std::vector<FragmentId> ProtocolMonitor::list_unverified_fragments(const Request& request) {
+  std::vector<FragmentId> unverified;
+  for (const StripeReference& reference : list_stripe_references(request)) {
+    for (uint32_t index = 0; index < kFragmentCount; ++index) {
+      const FragmentId id = reference.stripe.get_fragment_id(reference.shard, index);
+      if (const auto position = fragments_.find(id); position != fragments_.end()) {
+        Fragment& fragment = position->second;
+        const auto announcement = announcements_.find({reference.shard, fragment.node});
+        if (!std::exchange(fragment.is_referenced, true) && announcement != announcements_.end()) {
+          const auto [incarnation, send_time] = announcement->second;
+          fragment.needs_verification =
+              fragment.put_time < send_time && fragment.incarnation != incarnation;
+        }
+        if (fragment.needs_verification) {
+          unverified.push_back(id);
+        }
+      }
+    }
+  }
+  // A successful response to a commit does not mean that the commit has applied.
+  return request.method_id == methods::kCommit.id ? std::vector<FragmentId>() : unverified;
+}
+
 std::function<void(std::string_view)> ProtocolMonitor::create_response_check(
     const Request& request) {
   if (request.method_id == methods::kCommit.id) {
@@ -116,6 +156,23 @@ std::function<void(std::string_view)> ProtocolMonitor::create_response_check(
         if (response.outcomes(index) == proto::CommitResponse::APPLIED) {
           last_written_map_ = {commit.shard(), commit.commits(index).map()};
         }
+      }
+    };
+  }
+  if (request.method_id == methods::kReportMissing.id) {
+    return observe_announcement(request);
+  }
+  if (request.method_id == methods::kPut.id) {
+    const auto put = parse_message<proto::PutRequest>(request.body);
+    return [this, id = load_record<FragmentId>(to_bytes(put.fragment()))](std::string_view body) {
+      fragments_.at(id).incarnation = parse_message<proto::WriteResponse>(body).incarnation();
+      fragments_.at(id).put_time = simulator_.get_time();
+    };
+  }
+  if (request.method_id == methods::kRead.id) {
+    return [this, id = load_record<ReadHeader>(to_bytes(request.body)).fragment](std::string_view) {
+      if (const auto entry = fragments_.find(id); entry != fragments_.end()) {
+        entry->second.needs_verification = false;
       }
     };
   }

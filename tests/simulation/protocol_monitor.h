@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/hash_map.h"
+#include "protocol/incarnation.h"
 #include "protocol/map_types.h"
 #include "protocol/shard.pb.h"
 #include "protocol/storage.pb.h"
@@ -21,6 +22,7 @@ namespace caldera::simulation {
 // - I4 and P3: a commit that is sent after a later epoch of its map was opened does not apply.
 // - A holder commits nothing to a segment that its destage releases.
 // - No edit references a new chunk that lost a fragment long before the edit was sent.
+// - An edit references a new fragment of a replaced incarnation only after reading it again.
 // It also counts the calls of the storage and shard methods, by result.
 class ProtocolMonitor {
  public:
@@ -50,6 +52,10 @@ class ProtocolMonitor {
     uint64_t durable_length = 0;
     Instant erasure_time = Instant::max();
     Instant reference_time = Instant::max();  // When the first request to reference it was sent.
+    Incarnation incarnation = 0;              // Of its put.
+    Instant put_time = Instant::max();
+    bool is_referenced = false;  // By a request.
+    bool needs_verification = false;
   };
 
   struct FragmentEnd {
@@ -72,6 +78,9 @@ class ProtocolMonitor {
 
   // Returns a fragment of the edit `request` that was erased long before its first reference.
   std::optional<FragmentId> find_erased_fragment(const Request& request);
+  // Returns the fragments of the edit `request` that need a verification.
+  std::vector<FragmentId> list_unverified_fragments(const Request& request);
+  std::function<void(std::string_view body)> observe_announcement(const Request& request);
 
   Report& report_;
   const Simulator& simulator_;
@@ -80,6 +89,8 @@ class ProtocolMonitor {
   EditObserver edit_observer_;
   uint64_t commit_response_count_ = 0;
   HashMap<FragmentId, Fragment> fragments_;
+  // The last accepted announcement, and when it was sent.
+  std::map<std::pair<ShardId, NodeId>, std::pair<Incarnation, Instant>> announcements_;
   // By shard and map.
   std::map<std::tuple<uint32_t, uint64_t>, uint64_t> opened_epochs_;
   // By shard, session, map and epoch. A worker may destage in the epoch of a revoked holder.

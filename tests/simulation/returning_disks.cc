@@ -49,7 +49,7 @@ bool FaultInjector::mount_old_metadata_disks() {
 // Only the storage nodes can tell that the copies are old, from format version 2 on. So the copies
 // must lack an acknowledged write.
 bool FaultInjector::mount_old_metadata_copies(const NodeList& nodes) {
-  if (!has_newest_format()) {
+  if (get_initial_format_version() < kFormatVersion3) {
     return false;
   }
   ImageList images;

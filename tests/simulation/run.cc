@@ -176,6 +176,7 @@ class Run {
     const bool is_passing =
         run_step("return to full redundancy", wait_until([this] { return check_redundancy(); }));
     ledger_.forget_faults();
+    workload_.record_full_redundancy();
     for (Node& node : cluster_.get_nodes()) {
       node.was_metadata_disk_substituted = false;
     }
@@ -197,6 +198,7 @@ class Run {
   // The active faults last for no time, a node's detection period, or also a scrub pass.
   std::optional<NodeList> choose_failures_under_faults(FaultInjector& injector) {
     if (random_.draw_bool(0.6)) {
+      workload_.record_worker_pause();
       injector.reduce_redundancy();
     }
     Instant scrub_start_time = Instant::min();

@@ -1,4 +1,5 @@
 // Faults that wait for one step of a protocol, which faults at random times rarely meet.
+#include "protocol/history_methods.h"
 #include "protocol/shard_methods.h"
 #include "protocol/storage_methods.h"
 #include "simulation/fault_injector.h"
@@ -69,6 +70,49 @@ bool FaultInjector::erase_disk_during_commit() {
     }
   };
   return impair_nodes({}, 10s, begin, [this] { interceptor_.reset(); });
+}
+
+// All metadata disks lose what they have stored since a commit was sent to its witnesses, in a
+// power loss after its acknowledgement. Nothing else learns of that period, so no group may halt.
+bool FaultInjector::roll_back_witnessed_commit() {
+  if (interceptor_ || !controlled_processes_.empty() || cluster_.has_metadata_substitute()) {
+    return false;
+  }
+  std::string leader_host;
+  ImageList images;
+  size_t claim_count = 0;
+  const auto filter_message = [&](const InterceptedMessage& message) {
+    const bool is_claim = message.method_id == methods::kClaimHistory.id;
+    const bool is_commit = message.method_id == methods::kCommit.id;
+    if (images.empty() && message.is_request) {
+      if (is_commit) {
+        leader_host = message.server_host;
+      } else if (is_claim && message.client_host == leader_host) {
+        for (Node* node : cluster_.get_nodes(NodeRole::kMetadata)) {
+          images.emplace_back(node, node->monitored_disk->save_image());
+        }
+      }
+    }
+    const bool is_earlier =
+        images.empty() || images.front().second.time == cluster_.get_simulator().get_time();
+    claim_count += !images.empty() && is_earlier && is_claim && message.is_request ? 1 : 0;
+    if (is_earlier || (!message.is_request && (is_claim || is_commit))) {
+      message.deliver();
+    }
+  };
+  interceptor_.emplace(cluster_, filter_message);
+  if (cluster_.run_until([&] { return !images.empty(); }, 1s)) {
+    cluster_.run_until([] { return false; }, draw_log_uniform(random_, 1ms, 20ms));
+  }
+  interceptor_.reset();
+  // With fewer witnesses, a discard may have been acknowledged without any.
+  if (images.empty() || !cut_all_power() || claim_count < kDataFragmentCount) {
+    return false;
+  }
+  for (auto& [node, image] : images) {
+    node->monitored_disk->restore_image(std::move(image));
+  }
+  return true;
 }
 
 // Reorders the responses with which a restarted gateway loads its maps.

@@ -113,7 +113,8 @@ bool FaultInjector::damage_sector(Node& node, uint64_t offset) {
   };
   const bool is_in_structure =
       node.monitored_disk->is_written(offset) && find_chunk_cells(kPageSize).empty();
-  const bool is_unreadable = random_.draw_bool(0.5) && (!is_in_structure || has_newest_format());
+  const bool is_unreadable = random_.draw_bool(0.5) &&
+                             (!is_in_structure || get_initial_format_version() >= kFormatVersion3);
   const uint32_t length = is_unreadable ? sector_size : 1;
   CellLedger::CellList cells = find_chunk_cells(length);
   if (is_in_structure) {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "management/replica_survey.h"
+#include "management/recovery/replica_survey.h"
 #include "nbd/client.h"
 #include "simulation/workload_context.h"
 

@@ -24,7 +24,7 @@ class VolumeModel {
   static constexpr Time kNever = std::numeric_limits<Time>::max();
 
   // A write of a lower rank never takes effect after one of a higher rank. The rank increases with
-  // each attachment, and with each client and connection of an attachment that is not shared.
+  // each client, and with each connection of an attachment that is not shared.
   using WriterRank = uint64_t;
 
   enum class Outcome {

@@ -51,6 +51,9 @@ Task<Status> VolumeOperator::run_random_operation() {
   if (choice == 1 && load_) {
     co_return co_await detach_volume();
   }
+  if (choice <= 3 && load_ && random.draw_bool(0.4)) {
+    co_return co_await replace_client();
+  }
   if (choice <= 3 || !load_) {
     co_return co_await attach_volume(load_ != nullptr);
   }
@@ -148,16 +151,43 @@ Task<Status> VolumeOperator::attach_volume(bool is_forced) {
   retire_load();
   gateway_ = *options.gateway;
   CO_ASSIGN_OR_RETURN(nbd::Uri uri, nbd::parse_uri(attachments.front().uri));
-  AttachmentLoad::Target target{name_, std::move(uri), options.is_shared, ++attachment_count_};
-  CO_ASSIGN_OR_RETURN(const auto repeated,
-                      co_await management::attach_volumes(context_.cluster.make_context(), {name_},
-                                                          {.is_shared = options.is_shared}));
-  if (repeated.front().uri != attachments.front().uri) {
-    CO_ASSIGN_OR_RETURN(target.second_uri, nbd::parse_uri(repeated.front().uri));
-  }
-  load_ = std::make_unique<AttachmentLoad>(context_, model_, std::move(target));
-  load_->start();
+  start_client(std::move(uri), options.is_shared);
   co_return Status();
+}
+
+// Keeps the attachment, and ends the writes of its client by a handover or a revocation.
+Task<Status> VolumeOperator::replace_client() {
+  const management::Context context = context_.cluster.make_context();
+  CO_ASSIGN_OR_RETURN(const auto volume, co_await management::get_volume_info(context, name_));
+  if (volume.clients.empty()) {  // The shard has a format version below 4.
+    co_return co_await attach_volume(true);
+  }
+  const AttachmentLoad::Target previous = load_->get_target();
+  const bool is_handover = !previous.is_shared && context_.random.draw_bool(0.5);
+  record_operation(is_handover ? "handover" : "revoke_client");
+  CO_ASSIGN_OR_RETURN(
+      const auto attachments,
+      co_await management::attach_volumes(context, {name_}, {.is_shared = previous.is_shared}));
+  CO_ASSIGN_OR_RETURN(nbd::Uri uri, nbd::parse_uri(attachments.front().uri));
+  load_->begin_revocation();
+  if (is_handover) {
+    CO_RETURN_IF_ERROR(
+        co_await management::hand_over_volume(context, name_, parse_client_number(uri)));
+    load_->finish_handover();
+    revoked_load_ = std::move(load_);
+  } else {
+    CO_RETURN_IF_ERROR(co_await management::revoke_volume_client(
+        context, name_, parse_client_number(previous.uri), true));
+    retire_load();
+  }
+  start_client(std::move(uri), previous.is_shared);
+  co_return Status();
+}
+
+void VolumeOperator::start_client(nbd::Uri uri, bool is_shared) {
+  load_ = std::make_unique<AttachmentLoad>(
+      context_, model_, AttachmentLoad::Target{name_, std::move(uri), is_shared, ++client_count_});
+  load_->start();
 }
 
 Task<Status> VolumeOperator::detach_volume() {

@@ -25,7 +25,7 @@ class VolumeOperator {
   void stop_load();
 
   // Creates, verifies, compares or deletes snapshots, rolls back, reconfigures the volume,
-  // reattaches or takes over.
+  // reattaches, takes over, or replaces the client.
   Task<Status> run_random_operation();
 
   // Creates the volume `name` from a random snapshot, and returns its content.
@@ -46,6 +46,8 @@ class VolumeOperator {
  private:
   Task<Status> ensure_attachment();
   Task<Status> attach_volume(bool is_forced);
+  Task<Status> replace_client();
+  void start_client(nbd::Uri uri, bool is_shared);
   void retire_load();
   Task<Status> create_snapshot();
   Task<Result<nbd::Uri>> attach_snapshot(std::string snapshot);
@@ -69,7 +71,7 @@ class VolumeOperator {
   std::shared_ptr<VolumeModel> model_;
   std::map<std::string, CellValues> snapshots_;
   uint32_t created_snapshot_count_ = 0;
-  uint32_t attachment_count_ = 0;
+  uint32_t client_count_ = 0;
   std::string gateway_;                           // Of the last attachment.
   bool is_flattening_requested_ = false;          // Since the last rollback.
   std::unique_ptr<AttachmentLoad> load_;          // Null while the volume is detached.

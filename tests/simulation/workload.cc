@@ -56,6 +56,9 @@ void Workload::start() {
   if (context_.options.has_disk_pair) {
     spawn_checked("disk pair", operate_disk_pair());
   }
+  if (context_.options.has_guests) {
+    guests_.emplace(context_, make_volume_name()).start();
+  }
   if (context_.options.fills_cluster) {
     spawn_checked("fill", fill_cluster());
   }
@@ -67,6 +70,9 @@ void Workload::start() {
 Task<Status> Workload::stop() {
   is_stopping_ = true;
   stop_requested_.notify_all();
+  if (guests_) {
+    guests_->request_stop();
+  }
   co_await tasks_.join();
   co_return Status();
 }
@@ -76,11 +82,18 @@ Task<Status> Workload::finish_drain() {
   co_return Status();
 }
 
-Task<Status> Workload::verify_progress() { return visit_volumes(&VolumeOperator::verify_progress); }
+Task<Status> Workload::verify_progress() {
+  if (guests_) {
+    co_await guests_->wait_until_stopped();
+  }
+  CO_RETURN_IF_ERROR(co_await delete_guest_volume());
+  co_return co_await visit_volumes(&VolumeOperator::verify_progress);
+}
 
 Task<Status> Workload::verify_content() { return visit_volumes(&VolumeOperator::verify_content); }
 
 Task<Status> Workload::verify_surviving_content() {
+  CO_RETURN_IF_ERROR(co_await delete_guest_volume());
   CO_ASSIGN_OR_RETURN(const auto check,
                       co_await check_cluster(context_.cluster.make_context(), {.is_deep = true}));
   co_return co_await visit_volumes(
@@ -138,6 +151,14 @@ Task<Status> Workload::operate_disk_pair() {
   }
   writer.cancel_all();
   co_return co_await disks.delete_volumes();
+}
+
+Task<Status> Workload::delete_guest_volume() {
+  if (guests_) {
+    CO_RETURN_IF_ERROR(co_await guests_->delete_volume());
+    guests_.reset();
+  }
+  co_return Status();
 }
 
 // Takes all free space with an extra volume, and deletes it when the workload stops.

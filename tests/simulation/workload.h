@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "simulation/guest_operator.h"
 #include "simulation/volume_operator.h"
 
 namespace caldera::simulation {
@@ -22,10 +23,16 @@ class Workload {
   // Waits for the operations on volumes that are in progress, and drops all connections.
   Task<Status> stop();
 
+  // Between these calls, ENOSPC is no violation once a storage node has reported a full disk.
+  void record_worker_pause() {
+    context_.refusal_count_at_worker_pause = context_.count_refused_appends();
+  }
+  void record_full_redundancy() { context_.refusal_count_at_worker_pause.reset(); }
+
   // A drain ends only if all data of its node can be rebuilt.
   Task<Status> finish_drain();
 
-  // Returns once each volume has accepted a write.
+  // Returns once each volume has accepted a write, and the guests have finished their operation.
   Task<Status> verify_progress();
 
   // Reads every volume and snapshot.
@@ -42,6 +49,7 @@ class Workload {
   Task<Status> operate_volume(VolumePosition volume);
   Task<Status> add_clone(VolumeOperator& source);
   Task<Status> operate_disk_pair();
+  Task<Status> delete_guest_volume();
   Task<Status> fill_cluster();
   Task<Status> drain_node();
   Task<Status> visit_volumes(std::function<Task<Status>(VolumeOperator&)> visit);
@@ -52,6 +60,7 @@ class Workload {
 
   WorkloadContext context_;
   std::list<VolumeOperator> volumes_;
+  std::optional<GuestOperator> guests_;  // From start() until the next verification of progress.
   size_t live_volume_count_ = 0;  // With those being created, and without those being deleted.
   uint32_t created_volume_count_ = 0;
   bool has_drained_node_ = false;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "simulation/cell_data.h"
 #include "simulation/cluster.h"
@@ -33,12 +34,25 @@ struct WorkloadContext {
                [&](const std::string& block) { return may_need_block(range, to_bytes(block)); });
   }
 
+  // Larger disks may fill only while the run prevents compaction, and a node must have said so.
+  bool may_run_out_of_space() const {
+    return options.may_run_out_of_space ||
+           (refusal_count_at_worker_pause &&
+            count_refused_appends() > *refusal_count_at_worker_pause);
+  }
+
+  uint64_t count_refused_appends() const {
+    const auto counter = report.get_counters().find("rpc.append.no_space");
+    return counter == report.get_counters().end() ? 0 : counter->second;
+  }
+
   Cluster& cluster;
   WorkloadOptions options;
   Report& report;
   Network& network;
   SeededRandom random;
   WriteId last_write_id = kZeros;
+  std::optional<uint64_t> refusal_count_at_worker_pause;
 };
 
 }  // namespace caldera::simulation

@@ -28,6 +28,7 @@ struct WorkloadOptions {
   bool may_run_out_of_space = false;  // Otherwise ENOSPC is a violation.
   bool fills_cluster = false;
   bool has_disk_pair = false;  // See DiskPair.
+  bool has_guests = false;     // See GuestOperator.
   bool drains_node = false;
 };
 

@@ -113,6 +113,7 @@ Task<Result<rpc::Reply<proto::WriteResponse>>> FakeStorageNode::handle_put(
   fragment_seeds_[fragment] = request.body.fragment_seed();
   rpc::Reply<proto::WriteResponse> reply;
   *reply.body.mutable_space() = get_space();
+  reply.body.set_incarnation(1);
   co_return reply;
 }
 

@@ -27,10 +27,13 @@ class SimulatedConnection::EndpointStream final : public Stream {
   bool is_output_acknowledged() const override {
     SimulatedLinks& links = connection_->links_;
     return endpoint_.delivered_offset == endpoint_.written_offset &&
+           !connection_->endpoints_[1 - side_].is_closed &&
            !links.is_blocked(get_peer_name(), endpoint_.host) &&
            endpoint_.last_delivery_time + links.draw_latency(get_peer_name(), endpoint_.host) <=
                links.events_.get_time();
   }
+
+  bool is_closed_by_peer() const override { return endpoint_.has_input_ended; }
 
   size_t get_queued_bytes() const override {
     return Stream::get_queued_bytes() + endpoint_.written_offset - endpoint_.sent_offset;

@@ -4,12 +4,12 @@
 #include "bench/benchmark.h"
 #include "cli/commands/bench_report.h"
 #include "cli/commands/commands.h"
-#include "cli/files.h"
 #include "cli/nbd_tls.h"
 #include "cli/size.h"
 #include "cli/terminal.h"
 #include "cli/text_list.h"
 #include "nbd/wire.h"
+#include "os/files.h"
 
 namespace caldera::cli {
 namespace {
@@ -32,6 +32,7 @@ struct Arguments {
   OptionalText rates;
   OptionalText queue_depth;
   OptionalText burst_size;
+  OptionalText transfer_size;
   OptionalText warmup_seconds;
   OptionalText duration_seconds;
   OptionalText reconnect_seconds;
@@ -39,6 +40,7 @@ struct Arguments {
   OptionalText history_path;
   uint32_t thread_count = bench::Workload().thread_count;
   bool is_sequential = false;
+  bool avoids_overlaps = false;
   bool prefills = false;
   bool reads_back = false;
   bool is_confirmed = false;
@@ -112,6 +114,16 @@ Result<bench::Workload> parse_workload(const Arguments& arguments) {
   if (arguments.sizes) {
     ASSIGN_OR_RETURN(load.sizes, parse_request_sizes(*arguments.sizes));
   }
+  if (arguments.transfer_size) {
+    ASSIGN_OR_RETURN(const uint64_t bytes, parse_size(*arguments.transfer_size));
+    if (bytes == 0 || bytes % nbd::kPreferredBlockSize != 0 || bytes > nbd::kMaxPayloadSize) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--transfer-size is {:?}, expected a multiple of {} up to {}",
+                        *arguments.transfer_size, nbd::kPreferredBlockSize,
+                        format_size(nbd::kMaxPayloadSize));
+    }
+    load.transfer_size = static_cast<uint32_t>(bytes);
+  }
   if (arguments.rates || arguments.queue_depth) {
     load.rates.clear();
   }
@@ -122,6 +134,7 @@ Result<bench::Workload> parse_workload(const Arguments& arguments) {
   }
   load.thread_count = arguments.thread_count;
   load.is_sequential = arguments.is_sequential;
+  load.avoids_overlaps = arguments.avoids_overlaps;
   // A state file shows that the exports already hold the data of an earlier run.
   load.prefills &= !(arguments.state_path && is_present(*arguments.state_path));
   load.prefills |= arguments.prefills;
@@ -228,12 +241,16 @@ void add_bench_command(Command& program) {
       .add_optional_text("--volume-skew", arguments.volume_skew, "Zipf exponent across exports")
       .add_optional_text("--block-skew", arguments.block_skew, "Zipf exponent across blocks")
       .add_flag("--sequential", arguments.is_sequential, "Use ascending offsets")
+      .add_flag("--no-overlap", arguments.avoids_overlaps,
+                "Draw another offset for a write that overlaps one in flight")
       .add_optional_text("--rate", arguments.rates,
                          "Open loop: total operations per second. A list runs one phase for each")
       .add_optional_text("--burst", arguments.burst_size, "Open loop: requests in each arrival")
       .add_optional_text("--queue-depth", arguments.queue_depth,
                          "Closed loop: requests in flight on each export (default 1)")
       .add_flag("--prefill", arguments.prefills, "Write every block first")
+      .add_optional_text("--transfer-size", arguments.transfer_size,
+                         "Request size of --prefill and --read-back (default 1M)")
       .add_optional_text("--warmup", arguments.warmup_seconds, "Seconds before each measurement")
       .add_optional_text("--duration", arguments.duration_seconds, "Seconds of each measurement")
       .add_flag("--read-back", arguments.reads_back, "Read and verify every block last")

@@ -39,6 +39,7 @@ Json make_phase_json(const bench::PhaseStatistics& phase) {
           {"unverified_read_count", phase.unverified_read_count},
           {"reads", make_latencies_json(total.reads)},
           {"writes", make_latencies_json(total.writes)},
+          {"small_writes", make_latencies_json(phase.small_writes)},
           {"timeline", std::move(timeline)}};
 }
 

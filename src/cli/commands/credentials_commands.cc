@@ -1,10 +1,11 @@
 #include "cli/cluster_operation.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/reports.h"
+#include "cli/config/host_validation.h"
 #include "cli/credential_directory.h"
-#include "cli/files.h"
 #include "cli/text_list.h"
 #include "management/credentials.h"
+#include "os/files.h"
 
 namespace caldera::cli {
 namespace {
@@ -24,6 +25,12 @@ struct Arguments {
 
 Status run_create(const GlobalOptions& options, const Arguments& arguments) {
   const auto hosts = arguments.hosts ? split_list(*arguments.hosts) : std::vector<std::string>();
+  for (const std::string& host : hosts) {
+    if (const Status status = validate_host(host); !status) {
+      return make_error(ErrorCode::kInvalidArgument, "--hosts: expected {}",
+                        status.error().message);
+    }
+  }
   std::optional<Role> role;
   if (arguments.role) {
     ASSIGN_OR_RETURN(role, parse_role(*arguments.role));

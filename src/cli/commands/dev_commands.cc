@@ -4,9 +4,9 @@
 #include "cli/config/node_config.h"
 #include "cli/dev/cluster_startup.h"
 #include "cli/dev/node_control.h"
-#include "cli/files.h"
-#include "cli/guest/relay_control.h"
 #include "cli/size.h"
+#include "os/files.h"
+#include "relay/relay_control.h"
 #include "rpc/builtin_methods.h"
 #include "runtime/semaphore.h"
 
@@ -75,9 +75,9 @@ Status check_minimum_size(std::string_view option, uint64_t size, uint64_t minim
   return {};
 }
 
-std::vector<Relay> list_cluster_relays(const LocalCluster& cluster) {
-  std::vector<Relay> relays = Relay::list_all();
-  std::erase_if(relays, [&](const Relay& relay) {
+std::vector<relay::Relay> list_cluster_relays(const LocalCluster& cluster) {
+  std::vector<relay::Relay> relays = relay::Relay::list_all();
+  std::erase_if(relays, [&](const relay::Relay& relay) {
     const Result<Address> address = relay.load_gateway_address();
     return !address ||
            std::ranges::count(cluster.get_nodes(), address->host, &LocalNode::host) == 0;
@@ -94,8 +94,8 @@ Status run_up(const GlobalOptions& options, const Arguments& arguments) {
   ASSIGN_OR_RETURN(
       const LocalCluster cluster,
       bring_up_cluster(directory, arguments.cluster, options.get_timeout(kClusterStartTimeout)));
-  if (const std::vector<Relay> relays = list_cluster_relays(cluster); !relays.empty()) {
-    ASSIGN_OR_RETURN(const FileDescriptor lock, lock_relay_directory());
+  if (const std::vector<relay::Relay> relays = list_cluster_relays(cluster); !relays.empty()) {
+    ASSIGN_OR_RETURN(const FileDescriptor lock, relay::lock_relay_directory());
     RETURN_IF_ERROR(start_relays(relays));
   }
   if (options.prints_json) {
@@ -137,7 +137,7 @@ Status run_down(const GlobalOptions& options, const Arguments& arguments) {
   ASSIGN_OR_RETURN(const LocalCluster cluster, load_cluster(arguments));
   ASSIGN_OR_RETURN(const FileDescriptor lock, lock_directory(cluster.get_directory()));
   ASSIGN_OR_RETURN(const size_t stopped_count, stop_nodes(cluster));
-  for (const Relay& relay : list_cluster_relays(cluster)) {
+  for (const relay::Relay& relay : list_cluster_relays(cluster)) {
     std::ignore = stop_relay(relay, /*is_forced=*/false);  // One with a guest waits for `dev up`.
   }
   if (options.prints_json) {

@@ -2,8 +2,8 @@
 #include <sys/file.h>
 
 #include "cli/commands/commands.h"
-#include "cli/files.h"
 #include "cli/terminal.h"
+#include "os/files.h"
 #include "runtime/uring/event_loop.h"
 #include "storage/records.h"
 #include "wal/blank_disk.h"

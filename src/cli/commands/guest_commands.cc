@@ -3,20 +3,21 @@
 
 #include "cli/commands/commands.h"
 #include "cli/commands/reports.h"
-#include "cli/files.h"
-#include "cli/guest/hypervisor_settings.h"
-#include "cli/guest/online_resize.h"
-#include "cli/guest/relay_control.h"
-#include "cli/guest/relay_process.h"
-#include "cli/guest/relay_writers.h"
-#include "cli/pid_file.h"
+#include "cli/hypervisor_settings.h"
 #include "cli/size.h"
+#include "os/files.h"
+#include "os/pid_file.h"
+#include "relay/descriptor_store.h"
+#include "relay/guest_records.h"
+#include "relay/online_resize.h"
+#include "relay/relay_control.h"
+#include "relay/relay_process.h"
 
 namespace caldera::cli {
 namespace {
 
 struct Arguments {
-  Relay relay;
+  relay::Relay relay;
   HypervisorArguments hypervisor;
   std::optional<std::string> authority_path;
   std::optional<std::string> qmp_socket_path;
@@ -25,7 +26,7 @@ struct Arguments {
 };
 
 struct RelayInfo {
-  Relay relay;
+  relay::Relay relay;
   std::string gateway_address;
   std::optional<pid_t> pid;
 };
@@ -57,7 +58,7 @@ Json make_relay_json(const RelayInfo& info) {
 
 Status run_list(const GlobalOptions& options) {
   std::vector<RelayInfo> relays;
-  for (const Relay& relay : Relay::list_all()) {
+  for (const relay::Relay& relay : relay::Relay::list_all()) {
     ASSIGN_OR_RETURN(const Address address, relay.load_gateway_address());
     relays.push_back({relay, format_address(address), find_pid_file_holder(relay.get_pid_path())});
   }
@@ -67,13 +68,23 @@ Status run_list(const GlobalOptions& options) {
 }
 
 Status run_start(const GlobalOptions& options) {
-  ASSIGN_OR_RETURN(const FileDescriptor lock, lock_relay_directory());
-  RETURN_IF_ERROR(start_relays(Relay::list_all()));
+  ASSIGN_OR_RETURN(const FileDescriptor lock, relay::lock_relay_directory());
+  RETURN_IF_ERROR(start_relays(relay::Relay::list_all()));
   return run_list(options);
 }
 
+Status run_restart(const GlobalOptions& options) {
+  ASSIGN_OR_RETURN(const FileDescriptor lock, relay::lock_relay_directory());
+  RETURN_IF_ERROR(restart_relays(relay::Relay::list_all()));
+  return run_list(options);
+}
+
+Status run_hold(const GlobalOptions& /*options*/, const Arguments& arguments) {
+  return run_descriptor_store(arguments.relay);
+}
+
 Status run_remove(const GlobalOptions& options, const Arguments& arguments) {
-  ASSIGN_OR_RETURN(const FileDescriptor lock, lock_relay_directory());
+  ASSIGN_OR_RETURN(const FileDescriptor lock, relay::lock_relay_directory());
   RETURN_IF_ERROR(arguments.relay.load_config());
   RETURN_IF_ERROR(stop_relay(arguments.relay, arguments.is_forced));
   remove_relay_files(arguments.relay);
@@ -85,27 +96,27 @@ Status run_in_foreground(const GlobalOptions& /*options*/, const Arguments& argu
   return run_relay(arguments.relay);
 }
 
-TableRow make_disk_row(const GuestDisk& disk) {
+TableRow make_disk_row(const relay::GuestDisk& disk) {
   return {disk.node_name, format_size(disk.previous_size_bytes), format_size(disk.size_bytes)};
 }
 
-Json make_disk_json(const GuestDisk& disk) {
+Json make_disk_json(const relay::GuestDisk& disk) {
   return {{"node_name", disk.node_name},
           {"previous_size_bytes", disk.previous_size_bytes},
           {"size_bytes", disk.size_bytes}};
 }
 
 Status run_resize(const GlobalOptions& options, const Arguments& arguments) {
-  QemuMonitor monitor;
+  relay::QemuMonitor monitor;
   if (arguments.domain && !arguments.qmp_socket_path) {
-    monitor = make_libvirt_monitor(*arguments.domain);
+    monitor = relay::make_libvirt_monitor(*arguments.domain);
   } else if (arguments.qmp_socket_path && !arguments.domain) {
-    ASSIGN_OR_RETURN(monitor,
-                     connect_to_qmp_socket(*arguments.qmp_socket_path, options.get_timeout(2min)));
+    ASSIGN_OR_RETURN(monitor, relay::connect_to_qmp_socket(*arguments.qmp_socket_path,
+                                                           options.get_timeout(2min)));
   } else {
     return make_error(ErrorCode::kInvalidArgument, "expected either --domain or --qmp");
   }
-  ASSIGN_OR_RETURN(const auto disks, resize_guest_disks(monitor));
+  ASSIGN_OR_RETURN(const auto disks, relay::resize_guest_disks(monitor));
   print_list(options, disks, {"NODE", "PREVIOUS SIZE", "SIZE"}, make_disk_row, make_disk_json);
   return {};
 }
@@ -120,17 +131,22 @@ void add_guest_commands(Command& program) {
       .add_optional_text("--qmp", arguments.qmp_socket_path, "The Unix socket of a QMP monitor");
 
   Command group = program.add_group("relay", "Connect the guests of this host to gateways");
-  group.add_command("add", "Start relays for the URIs on stdin", run_add, arguments)
-      .add_optional_text("--format", arguments.hypervisor.format, "What to print: qemu or libvirt")
-      .add_optional_text("--user", arguments.hypervisor.user, kQemuUserDescription)
-      .add_optional_text("--authority", arguments.authority_path,
-                         "The cluster's authority.crt, for nbds:// URIs");
+  Command add_command =
+      group.add_command("add", "Start relays for the URIs on stdin", run_add, arguments)
+          .add_optional_text("--format", arguments.hypervisor.format,
+                             "What to print: qemu or libvirt")
+          .add_optional_text("--authority", arguments.authority_path,
+                             "The cluster's authority.crt, for nbds:// URIs");
+  add_hypervisor_options(add_command, arguments.hypervisor);
   group.add_command("list", "List the relays of this host", run_list);
   group.add_command("start", "Start the relays that are not running", run_start);
+  group.add_command("restart", "Restart all relays, and keep their guests running", run_restart);
   group.add_command("remove", "Stop a relay, and delete its files", run_remove, arguments)
       .add_text("NAME", arguments.relay.name, "The relay")
       .add_flag("--force", arguments.is_forced, "Even if a guest is connected");
   group.add_command("run", "Run a relay in the foreground", run_in_foreground, arguments)
+      .add_text("NAME", arguments.relay.name, "The relay");
+  group.add_command("hold", "Keep a relay's connections open (started by it)", run_hold, arguments)
       .add_text("NAME", arguments.relay.name, "The relay");
 }
 

@@ -2,7 +2,7 @@
 #include "cli/commands/commands.h"
 #include "cli/commands/reports.h"
 #include "management/metadata_groups.h"
-#include "management/quorum_diagnosis.h"
+#include "management/recovery/quorum_diagnosis.h"
 
 namespace caldera::cli {
 namespace {

@@ -1,9 +1,9 @@
 #include "cli/cluster_operation.h"
 #include "cli/commands/commands.h"
-#include "cli/files.h"
 #include "cli/terminal.h"
 #include "management/json.h"
-#include "management/recovery.h"
+#include "management/recovery/recovery.h"
+#include "os/files.h"
 
 namespace caldera::cli {
 namespace {

@@ -26,15 +26,4 @@ void print_change(const GlobalOptions& options, std::string_view verb, std::stri
   print_json(document);
 }
 
-void print_attachments(const GlobalOptions& options,
-                       const std::vector<management::Attachment>& attachments) {
-  if (!options.prints_json) {
-    for (const management::Attachment& attachment : attachments) {
-      print_line(attachment.uri);
-    }
-    return;
-  }
-  print_json(make_json_array(attachments, management::make_attachment_json));
-}
-
 }  // namespace caldera::cli

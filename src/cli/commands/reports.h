@@ -17,9 +17,6 @@ std::string describe_names(std::string_view noun, const std::vector<std::string>
 void print_change(const GlobalOptions& options, std::string_view verb, std::string_view noun,
                   const std::vector<std::string>& names);
 
-void print_attachments(const GlobalOptions& options,
-                       const std::vector<management::Attachment>& attachments);
-
 // Prints `items` as a JSON array, or as a table under `heading`.
 template <typename Item>
 void print_list(const GlobalOptions& options, const std::vector<Item>& items, TableRow heading,

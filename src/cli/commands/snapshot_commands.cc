@@ -2,12 +2,12 @@
 #include "cli/commands/commands.h"
 #include "cli/commands/reports.h"
 #include "cli/size.h"
-#include "management/attachments.h"
 #include "management/snapshots.h"
 
 namespace caldera::cli {
 namespace {
 
+using management::parse_snapshot_names;
 using management::SnapshotInfo;
 using management::SnapshotName;
 
@@ -15,20 +15,11 @@ struct Arguments {
   std::vector<std::string> names;
   std::string name;
   std::optional<std::string> volume;
-  management::AttachOptions attach;
   bool includes_all_volumes = false;
   bool is_atomic = false;
   bool is_resumed = false;
   bool is_confirmed = false;
 };
-
-Result<std::vector<SnapshotName>> parse_snapshot_names(const std::vector<std::string>& texts) {
-  std::vector<SnapshotName> names;
-  for (const std::string& text : texts) {
-    ASSIGN_OR_RETURN(names.emplace_back(), management::parse_snapshot_name(text));
-  }
-  return names;
-}
 
 TableRow make_snapshot_row(const SnapshotInfo& snapshot) {
   return {management::format_snapshot_name({snapshot.volume, snapshot.name}),
@@ -72,21 +63,6 @@ Status run_create(const GlobalOptions& options, const Arguments& arguments) {
       arguments.is_atomic ? management::create_atomic_snapshots : management::create_snapshots,
       names));
   print_change(options, "Created", "snapshot", arguments.names);
-  return {};
-}
-
-Status run_attach(const GlobalOptions& options, const Arguments& arguments) {
-  ASSIGN_OR_RETURN(const auto names, parse_snapshot_names(arguments.names));
-  ASSIGN_OR_RETURN(const auto attachments,
-                   run_operation(options, management::attach_snapshots, names, arguments.attach));
-  print_attachments(options, attachments);
-  return {};
-}
-
-Status run_detach(const GlobalOptions& options, const Arguments& arguments) {
-  ASSIGN_OR_RETURN(const auto names, parse_snapshot_names(arguments.names));
-  RETURN_IF_ERROR(run_operation(options, management::detach_snapshots, names));
-  print_change(options, "Detached", "snapshot", arguments.names);
   return {};
 }
 
@@ -136,11 +112,7 @@ void add_snapshot_commands(Command& program) {
       .add_flag("--all", arguments.includes_all_volumes, "Take a snapshot of every volume")
       .add_flag("--resume", arguments.is_resumed, "With --all: take only those that are missing")
       .add_flag("--atomic", arguments.is_atomic, "Take all snapshots at one instant, or fail");
-  group.add_command("attach", "Attach snapshots, and print read-only URIs", run_attach, arguments)
-      .add_text_list("NAME", arguments.names, names_description)
-      .add_optional_text("--gateway", arguments.attach.gateway, "The gateway (default: any)");
-  group.add_command("detach", "Detach snapshots, and revoke their URIs", run_detach, arguments)
-      .add_text_list("NAME", arguments.names, names_description);
+  add_snapshot_attachment_commands(group);
   group.add_command("list", "List snapshots", run_list, arguments)
       .add_optional_text("VOLUME", arguments.volume, "The volume (default: all)");
   group.add_command("rollback", "Return a detached volume to a snapshot", run_rollback, arguments)

@@ -15,6 +15,7 @@ struct Arguments {
   std::string name;
   std::optional<std::string> new_name;
   std::optional<std::string> keep_duration;
+  bool may_leave_schedules = false;
   bool is_confirmed = false;
 };
 
@@ -47,8 +48,9 @@ Status run_list(const GlobalOptions& options) {
 }
 
 Status run_restore(const GlobalOptions& options, const Arguments& arguments) {
-  RETURN_IF_ERROR(
-      run_operation(options, management::restore_from_trash, arguments.name, arguments.new_name));
+  const auto restore = arguments.may_leave_schedules ? management::restore_from_trash
+                                                     : management::restore_within_schedules;
+  RETURN_IF_ERROR(run_operation(options, restore, arguments.name, arguments.new_name));
   const std::string former_name = arguments.name.substr(0, arguments.name.find(':'));
   print_change(options, "Restored", "volume", {arguments.new_name.value_or(former_name)});
   return {};
@@ -75,7 +77,9 @@ void add_trash_commands(Command& program) {
   group.add_command("list", "List the volumes in the trash", run_list);
   group.add_command("restore", "Restore a volume with its snapshots", run_restore, arguments)
       .add_text("NAME", arguments.name, "Its former name, or NAME:ID as listed")
-      .add_optional_text("--as", arguments.new_name, "Its new name (default: the former one)");
+      .add_optional_text("--as", arguments.new_name, "Its new name (default: the former one)")
+      .add_flag("--leave-schedules", arguments.may_leave_schedules,
+                "Also if a schedule then no longer selects the volume");
   group.add_command("delete", "Delete volumes in the trash at once", run_delete, arguments)
       .add_text_list("NAME", arguments.names, "Their former names, or NAME:ID as listed")
       .add_flag("--yes", arguments.is_confirmed, "Do not ask for confirmation");

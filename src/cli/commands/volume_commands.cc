@@ -1,8 +1,6 @@
 #include "cli/cluster_operation.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/reports.h"
-#include "cli/guest/hypervisor_settings.h"
-#include "cli/nbd_tls.h"
 #include "cli/size.h"
 #include "management/attachments.h"
 #include "management/flatten.h"
@@ -11,6 +9,7 @@
 namespace caldera::cli {
 namespace {
 
+using management::ClientInfo;
 using management::make_volume_json;
 using management::VolumeInfo;
 
@@ -23,10 +22,9 @@ struct Arguments {
   std::string source;
   std::string gateway;
   uint64_t size_bytes = 0;
-  management::AttachOptions attach;
-  HypervisorArguments hypervisor;
   management::ShardSelection shard;
   management::LimitChange limits;
+  bool may_leave_schedules = false;
   bool is_confirmed = false;
   bool waits_until_flattened = false;
 };
@@ -43,6 +41,18 @@ std::string format_limits(const management::VolumeLimits& limits) {
 
 std::string format_gateway(const VolumeInfo& volume) {
   return volume.gateway.value_or("-") + (volume.is_shared ? " (shared)" : "");
+}
+
+std::string format_client_state(const ClientInfo& info) {
+  std::string text = info.host.empty() ? "unknown host" : info.host;
+  for (const auto& [is_set, state] : {std::pair(info.is_read_only, "read-only"),
+                                      {info.is_owner, "owner"},
+                                      {info.is_disconnected, "disconnected"},
+                                      {info.is_waiting, "waiting"},
+                                      {info.is_fenced, "fenced"}}) {
+    text += is_set ? fmt::format(", {}", state) : "";
+  }
+  return text;
 }
 
 TableRow make_volume_row(const VolumeInfo& volume) {
@@ -71,34 +81,6 @@ Status run_create(const GlobalOptions& options, const Arguments& arguments) {
   return {};
 }
 
-Status attach_for_hypervisor(const GlobalOptions& options, const Arguments& arguments) {
-  ASSIGN_OR_RETURN(const auto settings, HypervisorSettings::create(options, arguments.hypervisor));
-  ASSIGN_OR_RETURN(const std::string authority_certificate, load_authority_certificate(options));
-  ASSIGN_OR_RETURN(const auto attachments, run_operation(options, management::attach_volumes,
-                                                         arguments.names, arguments.attach));
-  std::vector<std::string> uris;
-  std::ranges::transform(attachments, std::back_inserter(uris), &management::Attachment::uri);
-  return settings.start_relays_and_print(uris, authority_certificate);
-}
-
-Status run_attach(const GlobalOptions& options, const Arguments& arguments) {
-  if (arguments.hypervisor.format.value_or("uri") != "uri" || arguments.hypervisor.user) {
-    return attach_for_hypervisor(options, arguments);
-  }
-  ASSIGN_OR_RETURN(const auto attachments, run_operation(options, management::attach_volumes,
-                                                         arguments.names, arguments.attach));
-  print_attachments(options, attachments);
-  return {};
-}
-
-Status run_detach(const GlobalOptions& options, const Arguments& arguments) {
-  const auto detach =
-      arguments.attach.is_forced ? management::detach_volumes : management::detach_unused_volumes;
-  RETURN_IF_ERROR(run_operation(options, detach, arguments.names));
-  print_change(options, "Detached", "volume", arguments.names);
-  return {};
-}
-
 Status run_move(const GlobalOptions& options, const Arguments& arguments) {
   RETURN_IF_ERROR(
       run_operation(options, management::move_volumes, arguments.names, arguments.gateway));
@@ -120,22 +102,31 @@ Status run_info(const GlobalOptions& options, const Arguments& arguments) {
     print_json(make_volume_json(volume));
     return {};
   }
-  print_table(
-      {{"Name:", volume.name},
-       {"Size:", fmt::format("{} ({} bytes)", format_size(volume.size_bytes), volume.size_bytes)},
-       {"Gateway:", format_gateway(volume)},
-       {"Holder:", volume.holder.value_or("-")},
-       {"Chain depth:", volume.is_flattening ? "flattening" : std::to_string(volume.chain_depth)},
-       {"Snapshots:", std::to_string(volume.snapshot_count)},
-       {"Shard:", std::to_string(volume.shard.value)},
-       {"Stored:", format_size(volume.stored_bytes)},
-       {"Exclusive:", format_size(volume.usage.exclusive_bytes)},
-       {"Shared:", format_size(volume.usage.shared_bytes)},
-       {"Used:", format_size(volume.usage.used_bytes)},
-       {"Used by snapshots:", format_size(volume.snapshot_used_bytes)},
-       {"Usage is current:", volume.usage.is_current ? "yes" : "no"},
-       {"Protected:", volume.is_protected ? "yes" : "no"},
-       {"Limits:", format_limits(volume.limits)}});
+  std::vector<TableRow> rows = {
+      {"Name:", volume.name},
+      {"ID:", volume.id},
+      {"Size:", fmt::format("{} ({} bytes)", format_size(volume.size_bytes), volume.size_bytes)},
+      {"Gateway:", format_gateway(volume)},
+      {"Holder:", volume.holder.value_or("-")},
+      {"Chain depth:", volume.is_flattening ? "flattening" : std::to_string(volume.chain_depth)},
+      {"Snapshots:", std::to_string(volume.snapshot_count)},
+      {"Shard:", std::to_string(volume.shard.value)},
+      {"Stored:", format_size(volume.stored_bytes)},
+      {"Exclusive:", format_size(volume.usage.exclusive_bytes)},
+      {"Shared:", format_size(volume.usage.shared_bytes)},
+      {"Used:", format_size(volume.usage.used_bytes)},
+      {"Used by snapshots:", format_size(volume.snapshot_used_bytes)},
+      {"Usage is current:", volume.usage.is_current ? "yes" : "no"},
+      {"Protected:", volume.is_protected ? "yes" : "no"},
+      {"Limits:", format_limits(volume.limits)}};
+  const auto owner = std::ranges::find_if(volume.clients, &ClientInfo::is_owner);
+  rows.push_back({"Owner:", owner == volume.clients.end()
+                                ? "-"
+                                : management::format_client(owner->client, owner->host)});
+  for (const ClientInfo& info : volume.clients) {
+    rows.push_back({fmt::format("Client {}:", info.client), format_client_state(info)});
+  }
+  print_table(rows);
   return {};
 }
 
@@ -173,8 +164,9 @@ Status run_flatten(const GlobalOptions& options, const Arguments& arguments) {
 }
 
 Status run_rename(const GlobalOptions& options, const Arguments& arguments) {
-  RETURN_IF_ERROR(
-      run_operation(options, management::rename_volume, arguments.source, arguments.name));
+  const auto rename = arguments.may_leave_schedules ? management::rename_volume
+                                                    : management::rename_volume_within_schedules;
+  RETURN_IF_ERROR(run_operation(options, rename, arguments.source, arguments.name));
   print_change(options, fmt::format("Renamed {} to", arguments.source), "volume", {arguments.name});
   return {};
 }
@@ -211,18 +203,8 @@ void add_volume_commands(Command& program) {
                 Presence::kRequired, management::kVolumeSizeAlignment)
       .add_optional_text("--for-gateway", arguments.shard.gateway, pairing_description)
       .add_optional_text("--shard-of", arguments.shard.neighbor, neighbor_description);
-  group.add_command("attach", "Attach volumes, and print their NBD URIs", run_attach, arguments)
-      .add_text_list("NAME", arguments.names, "The volumes")
-      .add_optional_text("--gateway", arguments.attach.gateway,
-                         "The gateway or gateway group (default: any gateway)")
-      .add_optional_text("--format", arguments.hypervisor.format,
-                         "What to print: uri, or qemu or libvirt for a guest on this host")
-      .add_optional_text("--user", arguments.hypervisor.user, kQemuUserDescription)
-      .add_flag("--force", arguments.attach.is_forced, "Fence the holder and revoke its URI")
-      .add_flag("--shared", arguments.attach.is_shared, "Let all connections write");
-  group.add_command("detach", "Detach volumes, and revoke their URIs", run_detach, arguments)
-      .add_text_list("NAME", arguments.names, "The volumes")
-      .add_flag("--force", arguments.attach.is_forced, "Also if a writer is connected");
+  add_volume_attachment_commands(group);
+  add_volume_device_commands(group);
   group.add_command("move", "Move volumes within their gateway group", run_move, arguments)
       .add_text_list("NAME", arguments.names, "The volumes")
       .add_text("--gateway", arguments.gateway, "The member that is to serve them");
@@ -252,10 +234,16 @@ void add_volume_commands(Command& program) {
       .add_flag("--wait", arguments.waits_until_flattened, "Return when the copy is complete");
   group.add_command("rename", "Rename a volume", run_rename, arguments)
       .add_text("NAME", arguments.source, "The volume")
-      .add_text("NEW_NAME", arguments.name, "Its new name");
-  group.add_command("protect", "Protect volumes from deletion", run_protect<true>, arguments)
+      .add_text("NEW_NAME", arguments.name, "Its new name")
+      .add_flag("--leave-schedules", arguments.may_leave_schedules,
+                "Also if a schedule then no longer selects the volume");
+  group
+      .add_command("protect", "Protect volumes from deletion and rollback", run_protect<true>,
+                   arguments)
       .add_text_list("NAME", arguments.names, "The volumes");
-  group.add_command("unprotect", "Allow the deletion of volumes", run_protect<false>, arguments)
+  group
+      .add_command("unprotect", "Allow the deletion and rollback of volumes", run_protect<false>,
+                   arguments)
       .add_text_list("NAME", arguments.names, "The volumes");
   group.add_command("delete", "Delete volumes with their snapshots at once", run_delete, arguments)
       .add_text_list("NAME", arguments.names, "The volumes, which must be detached")

@@ -5,8 +5,9 @@
 #include <algorithm>
 #include <map>
 
-#include "cli/files.h"
+#include "cli/config/host_validation.h"
 #include "management/names.h"
+#include "os/files.h"
 
 namespace caldera::cli {
 namespace {
@@ -56,10 +57,7 @@ bool has_alternative_value(TomlReader& reader, const std::string& key, std::stri
 }
 
 bool is_local_address(const Address& address) {
-  in_addr parsed;
-  return address.is_unix_socket() || address.host == "localhost" || address.host == "::1" ||
-         (inet_pton(AF_INET, address.host.c_str(), &parsed) == 1 &&
-          ntohl(parsed.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET);
+  return address.is_unix_socket() || is_loopback_host(address.host);
 }
 
 // Plaintext exposes the data and the URIs, but not every client accepts TLS, so a listener that

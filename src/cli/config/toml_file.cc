@@ -5,8 +5,9 @@
 #include <algorithm>
 #include <sstream>
 
-#include "cli/files.h"
+#include "cli/config/host_validation.h"
 #include "cli/size.h"
+#include "os/files.h"
 
 namespace caldera::cli {
 namespace {
@@ -140,7 +141,11 @@ uint64_t TomlReader::get_size(const std::string& key, uint64_t minimum) {
 }
 
 std::filesystem::path TomlReader::get_path(const std::string& key) {
-  return directory_.value_or("") / get_text(key);
+  const std::string text = get_text(key);
+  if (text.starts_with('~') || text.starts_with('$')) {
+    reject_value(key, fmt::format("the full path, because {:?} is not expanded", text.front()));
+  }
+  return directory_.value_or("") / text;
 }
 
 std::filesystem::path TomlReader::get_file_path(const std::string& key) {
@@ -161,6 +166,10 @@ Address TomlReader::get_tcp_address(const std::string& key) {
     reject_value(key, "\"HOST:PORT\" with a port from 1 to 65535");
     return {};
   }
+  if (const Status status = validate_host(address->host); !status) {
+    reject_value(key, status.error().message);
+    return {};
+  }
   return *address;
 }
 
@@ -173,6 +182,10 @@ std::vector<Address> TomlReader::get_addresses(const std::string& key) {
     if (!address || (!address->is_unix_socket() && address->port == 0) ||
         std::ranges::count(addresses, *address) > 0) {
       reject_value(key, "a list of distinct addresses, such as [\"10.0.0.1:7400\"]");
+      return {};
+    }
+    if (const Status status = validate_host(address->host); !status && !address->is_unix_socket()) {
+      reject_value(key, status.error().message);
       return {};
     }
     addresses.push_back(*address);

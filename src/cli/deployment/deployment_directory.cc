@@ -6,8 +6,8 @@
 
 #include "cli/config/cluster_access.h"
 #include "cli/credential_directory.h"
-#include "cli/files.h"
 #include "cli/formation.h"
+#include "os/files.h"
 #include "rpc/credentials.h"
 
 namespace caldera::cli {

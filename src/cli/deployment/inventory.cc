@@ -1,15 +1,17 @@
 #include "cli/deployment/inventory.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <charconv>
 #include <map>
 #include <ranges>
 
+#include "cli/config/host_validation.h"
 #include "cli/config/node_config.h"
-#include "cli/files.h"
 #include "cli/text_list.h"
 #include "management/layout_planner.h"
 #include "nbd/wire.h"
+#include "os/files.h"
 #include "protocol/failure_domain.h"
 
 namespace caldera::cli {
@@ -38,12 +40,33 @@ bool is_ambiguous_punctuation(std::string_view word, char character) {
          (character == ';' || character == '#' || (character == ',' && !is_list_key(key)));
 }
 
+// Word processors and web pages substitute these for a quote or a space.
+Status check_no_typographic_prefix(std::string_view location, std::string_view text) {
+  for (const std::string_view character :
+       {"\u2018", "\u2019", "\u201a", "\u201c", "\u201d", "\u201e", "\u00ab", "\u00bb"}) {
+    if (text.starts_with(character)) {
+      return make_line_error(location, "{} is a typographic quote: expected \" or '", character);
+    }
+  }
+  for (const std::string_view character : {"\u00a0", "\u200b", "\u202f", "\u3000", "\ufeff"}) {
+    if (text.starts_with(character)) {
+      return make_line_error(location, "{:?} is an invisible character: expected an ASCII space",
+                             character);
+    }
+  }
+  return {};
+}
+
 // Splits at whitespace outside quotes, and stops at a word that starts with '#'.
 Result<std::vector<std::string>> split_words(std::string_view location, std::string_view line) {
   std::vector<std::string> words;
   bool is_in_word = false;
   char open_quote = 0;
-  for (const char character : line) {
+  for (; !line.empty(); line.remove_prefix(1)) {
+    const char character = line.front();
+    if (open_quote == 0) {
+      RETURN_IF_ERROR(check_no_typographic_prefix(location, line));
+    }
     if (character == '\0') {
       return make_line_error(location, "the line has a NUL byte: expected UTF-8, not UTF-16");
     }
@@ -137,13 +160,13 @@ Result<InventoryNode> parse_node(const std::string& location, std::span<const st
                            words[1]);
   }
   node.role = *role;
-  // The host also names a directory.
   node.address = parse_address(words[2]).value_or(Address());
-  if (node.address.port == 0 || node.address.host.empty() || node.address.host.starts_with('.') ||
-      !std::ranges::all_of(node.address.host, [](unsigned char character) {
-        return std::isalnum(character) != 0 || std::string_view(".-:").contains(character);
-      })) {
+  if (node.address.port == 0) {
     return make_line_error(location, "address = {:?}: expected HOST:PORT", words[2]);
+  }
+  if (const Status status = validate_host(node.address.host); !status) {
+    return make_line_error(location, "address = {:?}: expected {}", words[2],
+                           status.error().message);
   }
   node.settings = {{"name", node.name},
                    {"address", format_address(node.address)},
@@ -230,7 +253,9 @@ const std::string* InventoryNode::find_text(std::string_view key) const {
 }
 
 Result<Inventory> load_inventory(const std::filesystem::path& path) {
-  ASSIGN_OR_RETURN(const std::string contents, read_file(path));
+  ASSIGN_OR_RETURN(std::string contents, read_file(path));
+  boost::replace_all(contents, "\r\n", "\n");
+  std::ranges::replace(contents, '\r', '\n');
   std::string_view text = contents;
   text.remove_prefix(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
   Inventory inventory;

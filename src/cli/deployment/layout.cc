@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "cli/config/host_validation.h"
 #include "management/layout_planner.h"
 #include "protocol/rack_spread.h"
 
@@ -28,6 +29,7 @@ class LayoutChecker {
 
   Result<std::vector<std::string>> check_all_rules() {
     check_hosts();
+    check_loopback_addresses();
     check_default_racks();
     check_storage();
     check_voter_hosts();
@@ -72,6 +74,26 @@ class LayoutChecker {
     }
   }
 
+  // Only a cluster on one machine can use them.
+  void check_loopback_addresses() {
+    const auto is_loopback = [](const InventoryNode& node) {
+      return is_loopback_host(node.address.host);
+    };
+    if (std::ranges::none_of(nodes_, is_loopback)) {
+      return;
+    }
+    const auto remote = std::ranges::find_if(nodes_, [&](const InventoryNode& node) {
+      return !is_loopback_host(resolve_host_(node.address));
+    });
+    for (const InventoryNode& node : nodes_) {
+      if (remote != nodes_.end() && is_loopback(node)) {
+        violations_.push_back(
+            fmt::format("{}: {} is a loopback address, which {} at {} cannot reach", node.location,
+                        node.address, remote->name, remote->address));
+      }
+    }
+  }
+
   // A forgotten `rack` lets the node's real rack hold more than 3 fragments of a stripe.
   void check_default_racks() {
     std::vector<std::string_view> names;
@@ -86,6 +108,10 @@ class LayoutChecker {
     if (has_named_rack && !names.empty()) {
       warnings_.push_back(fmt::format("no rack is set for {}: each counts as a rack of its own",
                                       fmt::join(names, ", ")));
+    } else if (!has_named_rack) {
+      warnings_.emplace_back(
+          "no rack is set for any node: each host counts as a rack of its own, so data does not "
+          "survive the failure of a rack with more than 3 hosts");
     }
   }
 

@@ -2,13 +2,13 @@
 
 #include "cli/cluster_operation.h"
 #include "cli/dev/node_control.h"
-#include "cli/files.h"
 #include "cli/formation.h"
 #include "cli/terminal.h"
-#include "management/quorum_diagnosis.h"
-#include "management/replica_survey.h"
+#include "management/recovery/quorum_diagnosis.h"
+#include "management/recovery/replica_survey.h"
 #include "management/status.h"
 #include "metadata/recovery/witnesses.h"
+#include "os/files.h"
 #include "protocol/geometry.h"
 
 namespace caldera::cli {

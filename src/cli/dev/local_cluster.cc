@@ -4,10 +4,10 @@
 
 #include "cli/config/node_config.h"
 #include "cli/credential_directory.h"
-#include "cli/files.h"
 #include "cli/formation.h"
 #include "management/layout_planner.h"
 #include "nbd/wire.h"
+#include "os/files.h"
 
 namespace caldera::cli {
 namespace {

@@ -8,8 +8,8 @@
 #include <thread>
 
 #include "cli/config/node_config.h"
-#include "cli/files.h"
 #include "cli/size.h"
+#include "os/files.h"
 
 namespace caldera::cli {
 namespace {

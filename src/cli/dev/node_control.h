@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "cli/dev/local_cluster.h"
-#include "cli/dev/process.h"
+#include "os/process.h"
 
 namespace caldera::cli {
 

@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <csignal>
 
-#include "cli/files.h"
+#include "os/files.h"
 
 namespace caldera::cli {
 namespace {

@@ -586,7 +586,8 @@ Task<Result<proto::IdempotencyRecord>> ClusterService::record_attempt(
 }
 
 Task<Result<proto::Empty>> ClusterService::set_schedule(proto::SnapshotSchedule::Settings request) {
-  CO_ASSIGN_OR_RETURN(Command command, make_set_schedule_command(request));
+  CO_ASSIGN_OR_RETURN(const ClusterTime time, co_await read_cluster_time(context_));
+  CO_ASSIGN_OR_RETURN(Command command, make_set_schedule_command(request, time));
   co_return co_await propose_command(std::move(command));
 }
 
@@ -630,7 +631,9 @@ Task<Result<proto::Empty>> ClusterService::change_volumes(proto::ChangeVolumesRe
     CO_RETURN_IF_ERROR(get_monitor());
     CO_RETURN_IF_ERROR(
         require_format_version(context_.get_state().format_version, kFormatVersion2, "the trash"));
-    assign_trash_name(request, static_cast<uint32_t>(context_.cluster.get_runtime().random()));
+    CO_ASSIGN_OR_RETURN(const ClusterTime time, co_await read_cluster_time(context_));
+    assign_trash_name(request, time,
+                      static_cast<uint32_t>(context_.cluster.get_runtime().random()));
   }
   if (request.has_rename() && request.rename().new_name().empty()) {
     co_return make_error(ErrorCode::kInvalidArgument, "the new name of the volume is empty");

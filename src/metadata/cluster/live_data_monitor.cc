@@ -5,24 +5,39 @@
 #include "protocol/volume_methods.h"
 
 namespace caldera {
+namespace {
+
+constexpr uint64_t kRoundsPerRoutineSum = 5;
+
+// Near the live limit, a change of the used bytes by this part of it causes a sum at once.
+constexpr uint64_t kLiveLimitResolution = 512;
+
+}  // namespace
 
 Task<> monitor_live_data(ClusterContext context, uint64_t& live_bytes) {
-  constexpr uint64_t kRoundsPerRoutineSum = 5;
   const proto::GetShardStatisticsRequest request;
   live_bytes = 0;
+  uint64_t summed_used_bytes = 0;
   for (uint64_t round = 0;; ++round) {
     co_await sleep_for(
         context.cluster.scale_heartbeat_interval(context.options.heartbeat_interval));
     const auto& nodes = context.cluster.get_storage_nodes();
+    const ClusterSpace space = measure_cluster_space(nodes);
     if (!is_outage(find_absent_nodes(nodes).fraction)) {
-      const bool is_needed = !is_above_high_watermark(measure_cluster_space(nodes));
+      const uint64_t live_limit = find_live_limit(nodes);
+      const auto [low_bytes, high_bytes] = std::minmax(space.used_bytes, summed_used_bytes);
+      const bool is_outdated =
+          live_bytes == 0 || high_bytes - low_bytes > live_limit / kLiveLimitResolution;
+      // Clients keep the last sum, so it must be current before a fast load reaches the limit.
+      const bool is_needed = !is_above_high_watermark(space) || space.used_bytes >= live_limit / 2;
       live_bytes = is_needed ? live_bytes : 0;
-      if (!is_needed || (live_bytes != 0 && round % kRoundsPerRoutineSum != 0)) {
+      if (!is_needed || (!is_outdated && round % kRoundsPerRoutineSum != 0)) {
         continue;
       }
     }
     if (const auto responses =
             co_await call_every_shard(context, methods::kGetShardStatistics, request)) {
+      summed_used_bytes = space.used_bytes;
       live_bytes = 0;
       for (const proto::ShardStatistics& statistics : *responses) {
         live_bytes += statistics.stored_bytes() - statistics.dead_bytes();

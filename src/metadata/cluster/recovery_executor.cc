@@ -45,7 +45,7 @@ class Reconciliation {
                         co_await context_.cluster.get_cluster_group().call(
                             methods::kGetMembership, {}, {.deadline = get_time() + kCallTimeout}));
     CO_RETURN_IF_ERROR(check_witnesses_reachable(membership));
-    CO_RETURN_IF_ERROR(co_await activate_newest_format(std::move(membership)));
+    CO_RETURN_IF_ERROR(co_await activate_required_format(std::move(membership)));
     CO_RETURN_IF_ERROR(co_await recover_revocations(context_));
     // With the new format, the shards record the position of their suspension.
     CO_RETURN_IF_ERROR(co_await change_shard_phases(proto::RECOVERY_PHASE_NONE));
@@ -126,13 +126,13 @@ class Reconciliation {
 
   // Only from format version 3 on do the shards skip the map versions of the lost states. A
   // recovery usually follows the loss of nodes, so those that are down do not prevent it.
-  Task<Status> activate_newest_format(proto::Membership membership) {
+  Task<Status> activate_required_format(proto::Membership membership) {
     proto::ActivateFormatRequest request;
-    if (context_.get_state().format_version < kNewestFormatVersion) {
+    if (context_.get_state().format_version < kFormatVersion3) {
       CO_RETURN_IF_ERROR(
-          check_nodes_support_format(membership, kNewestFormatVersion, DownNodePolicy::kIgnore));
+          check_nodes_support_format(membership, kFormatVersion3, DownNodePolicy::kIgnore));
       proto::ClusterCommand command;
-      command.mutable_activate_format()->set_format_version(kNewestFormatVersion);
+      command.mutable_activate_format()->set_format_version(kFormatVersion3);
       CO_RETURN_IF_ERROR(co_await propose_cluster_command(context_.group, std::move(command)));
     }
     request.set_format_version(context_.get_state().format_version);

@@ -13,8 +13,8 @@ using Schedule = proto::SnapshotSchedule;
 
 constexpr Duration kRetryDelay = 500ms;
 
-// Leaders' clocks may differ by this much without repeating a run. A due time that is further ahead
-// came from a wrong clock, and would otherwise suspend the schedule until then.
+// The time may go back by this much without repeating a run. A due time that is further ahead
+// came from wrong clocks, and would otherwise suspend the schedule until then.
 constexpr int64_t kMaxClockSkewSeconds = 3600;
 
 // A run that has made no progress for this long, or for half its interval, yields to the next.
@@ -28,8 +28,6 @@ struct ActiveRun {
 };
 
 using ActiveRuns = std::map<uint64_t, ActiveRun>;
-
-int64_t get_wall_seconds() { return get_wall_time().time_since_epoch() / 1s; }
 
 Task<> execute_run(const ClusterContext& context, ActiveRun& run) {
   while (true) {
@@ -66,12 +64,12 @@ Task<> execute_runs(const ClusterContext& context, ActiveRuns& runs) {
   }
 }
 
-std::vector<Command> list_due_commands(const ScheduleTable& schedules) {
-  const int64_t now = get_wall_seconds();
+std::vector<Command> list_due_commands(const ScheduleTable& schedules, ClusterTime time) {
   std::vector<Command> commands;
   for (const auto& [name, schedule] : schedules.get_schedules()) {
-    const int64_t next_time = get_next_due_time(schedule.settings(), now);
-    const bool is_due = now >= schedule.next_time();
+    const bool is_due = time.get_earliest_seconds() >= schedule.next_time();
+    const int64_t next_time = get_next_due_time(
+        schedule.settings(), is_due ? time.get_earliest_seconds() : time.get_latest_seconds());
     if (is_due || schedule.next_time() >
                       next_time + schedule.settings().interval_seconds() + kMaxClockSkewSeconds) {
       Command::AdvanceSchedule& advance = *commands.emplace_back().mutable_advance_schedule();
@@ -110,21 +108,32 @@ Task<> execute_snapshot_schedules(ClusterContext context) {
   TaskScope tasks;
   tasks.spawn(execute_runs(context, runs));
   while (true) {
-    for (Command& command : list_due_commands(context.get_state().schedules)) {
+    if (context.get_state().schedules.get_schedules().empty()) {
+      co_await context.machine.wait_for_change();
+      continue;
+    }
+    const Result<ClusterTime> time = co_await read_cluster_time(context);
+    if (!time) {
+      co_await sleep_for(kRetryDelay);
+      continue;
+    }
+    const Instant next_second = get_time() + 1s - time->earliest.time_since_epoch() % 1s;
+    for (Command& command : list_due_commands(context.get_state().schedules, *time)) {
       // After a failure the schedule is still due.
       std::ignore = co_await advance_schedule(context, runs, std::move(command));
     }
-    co_await sleep_for(1s - get_wall_time().time_since_epoch() % 1s);
+    co_await sleep_until(next_second);
   }
 }
 
-Result<Command> make_set_schedule_command(const Schedule::Settings& settings) {
+Result<Command> make_set_schedule_command(const Schedule::Settings& settings, ClusterTime time) {
   RETURN_IF_ERROR(validate_schedule(settings));
   Command command;
   *command.mutable_set_schedule()->mutable_settings() = settings;
   command.mutable_set_schedule()->mutable_settings()->clear_request_id();
   command.set_request_id(settings.request_id());
-  command.mutable_set_schedule()->set_next_time(get_next_due_time(settings, get_wall_seconds()));
+  command.mutable_set_schedule()->set_next_time(
+      get_next_due_time(settings, time.get_latest_seconds()));
   return command;
 }
 

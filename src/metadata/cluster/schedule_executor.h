@@ -1,6 +1,6 @@
 #pragma once
 
-#include "metadata/cluster/cluster_context.h"
+#include "metadata/cluster/cluster_time.h"
 
 namespace caldera {
 
@@ -12,8 +12,8 @@ namespace caldera {
 // were missed are replaced by one.
 Task<> execute_snapshot_schedules(ClusterContext context);
 
-// Returns the command that sets a schedule whose first run is the next one due on this clock.
+// Returns the command that sets a schedule whose first run is the next one due after `time`.
 Result<proto::ClusterCommand> make_set_schedule_command(
-    const proto::SnapshotSchedule::Settings& settings);
+    const proto::SnapshotSchedule::Settings& settings, ClusterTime time);
 
 }  // namespace caldera

@@ -12,10 +12,9 @@ constexpr Duration kDeletionTimeout = 10s;
 constexpr int kMaxBatchSize = 512;
 
 // A locked name is being restored or deleted.
-proto::ChangeVolumesRequest make_expiry_request(const VolumeDirectory& directory) {
+proto::ChangeVolumesRequest make_expiry_request(const VolumeDirectory& directory, int64_t now) {
   proto::ChangeVolumesRequest request;
   request.mutable_remove();
-  const int64_t now = get_wall_time().time_since_epoch() / 1s;
   for (const auto& [name, location] : directory.get_trashed_volumes()) {
     const std::optional<TrashName> parsed = parse_trash_name(name);
     if (parsed && parsed->expiry_time < now && !directory.is_locked(name) &&
@@ -28,8 +27,8 @@ proto::ChangeVolumesRequest make_expiry_request(const VolumeDirectory& directory
 
 }  // namespace
 
-void assign_trash_name(proto::ChangeVolumesRequest& request, uint32_t random_id) {
-  const int64_t now = get_wall_time().time_since_epoch() / 1s;
+void assign_trash_name(proto::ChangeVolumesRequest& request, ClusterTime time, uint32_t random_id) {
+  const int64_t now = time.get_latest_seconds();
   proto::ChangeVolumesRequest::Rename& rename = *request.mutable_rename();
   rename.set_new_name(format_trash_name({.volume = request.names().empty() ? "" : request.names(0),
                                          .id = fmt::format("{:08x}", random_id),
@@ -40,11 +39,16 @@ void assign_trash_name(proto::ChangeVolumesRequest& request, uint32_t random_id)
 Task<> delete_expired_volumes(ClusterContext context) {
   while (true) {
     co_await sleep_for(kExpiryInterval);
-    // Recovered metadata may show a volume in the trash that had been restored from it.
-    if (context.get_state().history.is_reclamation_suspended()) {
+    if (context.get_state().directory.get_trashed_volumes().empty()) {
       continue;
     }
-    proto::ChangeVolumesRequest request = make_expiry_request(context.get_state().directory);
+    const Result<ClusterTime> time = co_await read_cluster_time(context);
+    // Recovered metadata may show a volume in the trash that had been restored from it.
+    if (!time || context.get_state().history.is_reclamation_suspended()) {
+      continue;
+    }
+    proto::ChangeVolumesRequest request =
+        make_expiry_request(context.get_state().directory, time->get_earliest_seconds());
     if (request.names().empty()) {
       continue;
     }

@@ -28,21 +28,22 @@ void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes,
     ++healthy_count;
     hosts.add_node(node.host, storage_node.info.space());
     hosts_by_class_[proto::SPACE_CLASS_USER].insert(node.host);
-    for (const auto space_class : {proto::SPACE_CLASS_PARTIAL_REPAIR, proto::SPACE_CLASS_MOVE}) {
-      if (has_space_for(space_class, storage_node.info.space())) {
-        hosts_by_class_[space_class].insert(node.host);
-      }
+    if (has_space_for(proto::SPACE_CLASS_MOVE, storage_node.info.space())) {
+      hosts_by_class_[proto::SPACE_CLASS_MOVE].insert(node.host);
     }
   }
   can_hold_all_data_ =
       !is_outage(absent_.fraction) ||
-      has_working_space(to_raw_bytes(live_bytes), hosts.compute_balanced_capacity());
+      has_repair_space(to_raw_bytes(live_bytes), hosts.compute_balanced_capacity());
   if (hosts.get_host_count() < kFragmentCount) {
     space_ = {};
     relocation_budget_ = {};
     return;
   }
   space_ = hosts.measure_space();
+  // The last sum of the live bytes may precede a deletion.
+  needs_exact_counts_ = is_near_live_limit(std::min(to_raw_bytes(live_bytes), space_.used_bytes),
+                                           find_live_limit(nodes));
   relocation_budget_ = compute_relocation_budget(space_, healthy_count);
 }
 

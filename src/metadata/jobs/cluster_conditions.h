@@ -47,6 +47,9 @@ class ClusterConditions {
   // Whether overwrites can continue after all fragments of the absent nodes have been rebuilt.
   bool can_hold_all_data() const { return can_hold_all_data_; }
 
+  // Whether all garbage should be counted, because writes depend on it.
+  bool needs_exact_counts() const { return needs_exact_counts_; }
+
   // For all shards together. It is 0 while too few hosts are healthy.
   const RelocationBudget& get_relocation_budget() const { return relocation_budget_; }
 
@@ -57,6 +60,7 @@ class ClusterConditions {
   AbsentNodes absent_;
   ClusterSpace space_;
   bool can_hold_all_data_ = true;
+  bool needs_exact_counts_ = false;
   RelocationBudget relocation_budget_;
 };
 

@@ -105,6 +105,7 @@ void CompactionPlanner::add_claim(TrackedRange& tracked, const proto::Compaction
 void CompactionPlanner::release_job(const proto::CompactionJob& job, bool has_failed) {
   const RangeKey key{MapId(job.map()), job.range_index()};
   TrackedRange& tracked = ranges_.at(key);
+  CALDERA_ASSERT(tracked.claims.contains(Version(job.last_version())));
   tracked.claims.erase(tracked.claims.find(Version(job.last_version())));
   if (has_failed) {
     tracked.retry_time = get_time() + options_.retry_delay;
@@ -115,6 +116,7 @@ void CompactionPlanner::release_job(const proto::CompactionJob& job, bool has_fa
     ended_relocations_.emplace_back(get_time(), block_count);
   }
   if (is_cleaning(job)) {
+    CALDERA_ASSERT(cleaning_job_count_ > 0);
     --cleaning_job_count_;
     last_cleaning_time_ = get_time();
   }
@@ -211,10 +213,13 @@ void CompactionPlanner::set_score(RangeKey key, double score) {
   }
 }
 
-// Each further concurrent job needs a higher score, which keeps the pace even.
+// Each further concurrent job needs a higher score, which keeps the pace even. While the disks pace
+// the jobs, more of them would only hold more memory and space.
 std::optional<CompactionPlanner::RangeKey> CompactionPlanner::find_best_range() const {
-  const double min_score = compute_min_victim_score(activity_.estimate_free_fraction()) *
-                           static_cast<double>(1 + 2 * cleaning_job_count_);
+  const auto job_count = static_cast<double>(cleaning_job_count_);
+  const double free_fraction =
+      activity_.estimate_free_fraction() - activity_.get_journal_reserve() / (1 + job_count);
+  const double min_score = compute_min_victim_score(free_fraction) * (1 + 2 * job_count);
   for (const auto& [score, key] : ranking_) {
     if (score < std::max(min_score, kMinConcurrentScoreShare * ranking_.begin()->first)) {
       break;
@@ -264,7 +269,7 @@ std::optional<proto::CompactionJob> CompactionPlanner::plan_cleaning(const Subje
 
 std::optional<proto::CompactionJob> CompactionPlanner::plan_scan(const Subject& subject) const {
   // Returning unneeded space would take half of the disks' bandwidth from the repairs. In an outage
-  // without working space, the free space sets the pace of writes.
+  // without repair space, the free space sets the pace of writes.
   const bool is_thorough = (is_idle() && !repairs_.has_jobs()) || !cluster_.can_hold_all_data();
   proto::CompactionJob job = make_job(subject);
   if (is_thorough) {
@@ -273,10 +278,11 @@ std::optional<proto::CompactionJob> CompactionPlanner::plan_scan(const Subject& 
                                                                          : kMinIdleGain);
   }
   const VictimSelection selection = select_victims(subject.chunks, job);
+  const double free_fraction =
+      is_thorough || cluster_.needs_exact_counts() ? 0 : activity_.estimate_free_fraction();
   // What a released version frees is unknown until the runs are merged.
   if (subject.map.has_released_versions(subject.range) ||
-      is_scan_worthwhile(subject.range, selection,
-                         is_thorough ? 0 : activity_.estimate_free_fraction(), is_idle())) {
+      is_scan_worthwhile(subject.range, selection, free_fraction, is_idle())) {
     return limit_relocation(job, selection.live_block_count);
   }
   subject.tracked.has_deletions &= !is_thorough;

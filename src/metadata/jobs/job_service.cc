@@ -64,16 +64,20 @@ Status JobService::refresh_scheduler(SessionId session) {
 }
 
 // A follower does this too, because leaders may change more often than once in a repair delay.
+// Processes may restart as often, so the delay has elapsed for the down nodes of the first view.
 Task<> JobService::track_down_nodes() {
+  bool has_seen_nodes = false;
   while (true) {
-    co_await cluster_.wait_for_view(Instant::max());
+    const Instant down_time = get_time() - (has_seen_nodes ? 0s : options_.repair_delay);
     HashMap<NodeId, Instant> down_times;
     for (const auto& [id, node] : cluster_.get_storage_nodes()) {
+      has_seen_nodes = true;
       if (!node.info.is_up()) {
-        down_times[id] = down_times_.try_emplace(id, get_time()).first->second;
+        down_times[id] = down_times_.try_emplace(id, down_time).first->second;
       }
     }
     down_times_ = std::move(down_times);
+    co_await cluster_.wait_for_view(Instant::max());
   }
 }
 

@@ -11,6 +11,7 @@ void MapJobPlanner::record_map_change(MapId map) { enqueue_map(map, policy_.star
 const MapState* MapJobPlanner::claim_map() {
   while (!queue_.empty() && queue_.begin()->first <= get_time()) {
     const MapId map = queue_.extract(queue_.begin()).value().second;
+    CALDERA_ASSERT(known_maps_.contains(map));
     if (needs_job(map)) {
       return &state_.maps.get(map);
     }
@@ -31,6 +32,7 @@ void MapJobPlanner::postpone_queued_maps(Instant time) {
 }
 
 void MapJobPlanner::release_map(MapId map, bool has_failed) {
+  CALDERA_ASSERT(known_maps_.contains(map) && queue_.size() < known_maps_.size());
   known_maps_.erase(map);
   enqueue_map(map, has_failed ? policy_.retry_delay : Duration::zero());
 }

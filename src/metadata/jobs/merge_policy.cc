@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/assert.h"
+
 namespace caldera {
 namespace {
 
@@ -28,6 +30,7 @@ std::optional<size_t> choose_merge_start(const RangeState& range, size_t first_u
     }
     newer_entry_count += entry_count;
   }
+  CALDERA_ASSERT(start >= first_unclaimed_index && start < run_count);
   return start;
 }
 

@@ -53,6 +53,7 @@ std::optional<proto::RepairJob> RepairPlanner::claim_job(bool has_writes) {
 
 void RepairPlanner::release_job(const proto::RepairJob& job, bool has_failed) {
   const ObjectId id = from_proto(job.chunk().id());
+  CALDERA_ASSERT(claimed_chunks_.contains(id));
   claimed_chunks_.erase(id);
   // Compaction removes chunks during their repair, which is no reason to slow down.
   const std::optional<Chunk> chunk = state_.find_chunk(id);
@@ -132,14 +133,12 @@ RepairPlanner::Diagnosis RepairPlanner::limit_to_space(const Chunk& chunk, Fragm
   for (const uint32_t index : list_fragments(targets)) {
     displaced |= cluster_.get_node(chunk.placement[index]).is_absent ? to_fragment_mask(index) : 0;
   }
-  const bool has_capacity = cluster_.can_hold_all_data();
   const FragmentMask critical =
       count_fragments(unavailable) >= kParityFragmentCount ? targets & unavailable : 0;
   const std::initializer_list<std::pair<FragmentMask, proto::SpaceClass>> rules = {
-      {has_capacity && displaced != 0 ? targets : 0, proto::SPACE_CLASS_MOVE},
+      {cluster_.can_hold_all_data() && displaced != 0 ? targets : 0, proto::SPACE_CLASS_MOVE},
       {targets & ~displaced, proto::SPACE_CLASS_REPAIR},
-      {std::bit_floor(critical),
-       has_capacity ? proto::SPACE_CLASS_REPAIR : proto::SPACE_CLASS_PARTIAL_REPAIR}};
+      {std::bit_floor(critical), proto::SPACE_CLASS_REPAIR}};
   for (const auto& [fragments, space_class] : rules) {
     if (const FragmentMask feasible =
             fragments == 0 ? 0 : limit_to_spare_hosts(chunk, unavailable, fragments, space_class)) {
@@ -174,6 +173,7 @@ FragmentMask RepairPlanner::limit_to_spare_hosts(const Chunk& chunk, FragmentMas
       }
     }
   }
+  CALDERA_ASSERT((feasible & ~targets) == 0);
   return feasible;
 }
 

@@ -30,7 +30,7 @@ void WriteActivity::record_map(const MapState& map) {
   const Sample sample{map.destaged_version, clock_};
   History& history =
       maps_.try_emplace(map.id, History{sample, sample, sample, map.version}).first->second;
-  record_size(history, map.get_stored_block_count(), dead_block_count);
+  record_size(history, map.get_stored_block_count(), dead_block_count, map.tail.size());
   if (std::exchange(history.version, map.version) != map.version) {
     last_commit_time_ = get_time();
   }
@@ -43,7 +43,7 @@ void WriteActivity::record_map(const MapState& map) {
 
 void WriteActivity::remove_map(MapId map) {
   if (const auto position = maps_.find(map); position != maps_.end()) {
-    record_size(position->second, 0, 0);
+    record_size(position->second, 0, 0, 0);
     maps_.erase(position);
   }
 }
@@ -58,7 +58,8 @@ void WriteActivity::record_destage(History& history, Version destaged_version,
 }
 
 void WriteActivity::record_size(History& history, uint64_t stored_block_count,
-                                uint64_t dead_block_count) {
+                                uint64_t dead_block_count, uint64_t tail_entry_count) {
+  tail_entry_count_ += tail_entry_count - std::exchange(history.tail_entry_count, tail_entry_count);
   stored_block_count_ +=
       stored_block_count - std::exchange(history.stored_block_count, stored_block_count);
   dead_block_count_ += dead_block_count - std::exchange(history.dead_block_count, dead_block_count);
@@ -103,6 +104,11 @@ double WriteActivity::estimate_free_fraction() const {
   return mean_free_fraction_ -
          (static_cast<double>(stored_block_count_) - mean_reported_block_count_) /
              get_capacity_block_count();
+}
+
+double WriteActivity::get_journal_reserve() const {
+  return compute_journal_reserve(static_cast<double>(tail_entry_count_) /
+                                 get_capacity_block_count());
 }
 
 double WriteActivity::get_capacity_block_count() const {

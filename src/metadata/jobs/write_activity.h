@@ -37,6 +37,9 @@ class WriteActivity {
   // alone is so late that compaction would alternate between bursts and pauses.
   double estimate_free_fraction() const;
 
+  // See compute_journal_reserve().
+  double get_journal_reserve() const;
+
   uint64_t get_dead_block_count() const { return dead_block_count_; }
 
  private:
@@ -53,11 +56,13 @@ class WriteActivity {
     Version version;
     uint64_t stored_block_count = 0;
     uint64_t dead_block_count = 0;
+    uint64_t tail_entry_count = 0;
     uint64_t overwritten_block_count = 0;  // Since the last scans of the ranges.
   };
 
   void record_destage(History& history, Version destaged_version, uint64_t block_count);
-  void record_size(History& history, uint64_t stored_block_count, uint64_t dead_block_count);
+  void record_size(History& history, uint64_t stored_block_count, uint64_t dead_block_count,
+                   uint64_t tail_entry_count);
   double get_capacity_block_count() const;
 
   const ClusterConditions& cluster_;
@@ -67,6 +72,7 @@ class WriteActivity {
   double clock_ = 0;
   uint64_t stored_block_count_ = 0;
   uint64_t dead_block_count_ = 0;
+  uint64_t tail_entry_count_ = 0;
   std::deque<std::pair<Instant, uint64_t>> size_samples_;  // The first is what the view shows.
   double mean_free_fraction_ = 1;
   double mean_reported_block_count_ = 0;

@@ -35,11 +35,19 @@ bool History::includes_position(uint64_t position) const {
   return position <= std::max(get_position(), record_.position_bound()) && !is_in_gap;
 }
 
+bool History::is_in_one_timeline(uint64_t first, uint64_t last) const {
+  const auto& bounds = record_.gap_bounds();
+  return first <= last && includes_position(first) && includes_position(last) &&
+         (std::ranges::upper_bound(bounds, first) - bounds.begin()) / 2 ==
+             (std::ranges::upper_bound(bounds, last) - bounds.begin()) / 2;
+}
+
 void History::apply_change(const proto::ChangeHistoryRequest& change) {
   if (change.needs_confirmation() && !needs_confirmation()) {
     // The start of a timeline is already a command of the unconfirmed history.
     record_.set_confirmed_index(change.gap_length() != 0 ? previous_position_ - record_.offset()
                                                          : get_confirmed_index());
+    record_.set_confirmed_position(change.gap_length() != 0 ? previous_position_ : get_position());
   }
   if (change.gap_length() != 0) {
     record_.set_offset(record_.offset() + change.gap_length());

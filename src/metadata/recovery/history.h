@@ -31,6 +31,10 @@ class History {
   uint64_t get_position() const { return record_.position(); }
   uint64_t get_timeline_start() const;
   bool includes_position(uint64_t position) const;
+  // Whether the history has every position from `first` to `last`.
+  bool is_in_one_timeline(uint64_t first, uint64_t last) const;
+  // Returns the position of the command at `index`, unless a timeline starts before it is applied.
+  uint64_t predict_position(uint64_t index) const { return index + record_.offset(); }
 
   // `position` is that of a change that this replica has applied, or 0. Returns the position that
   // the witnesses must store to cover that change and the checkpoint, or 0 if they are known to.
@@ -44,6 +48,9 @@ class History {
   bool needs_confirmation() const { return record_.needs_confirmation(); }
   // The log index of the last command after which that was false.
   uint64_t get_confirmed_index() const;
+  uint64_t get_confirmed_position() const {
+    return needs_confirmation() ? record_.confirmed_position() : get_position();
+  }
 
   proto::RecoveryPhase get_phase() const { return record_.phase(); }
   bool is_reconciling() const { return get_phase() == proto::RECOVERY_PHASE_RECONCILING; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/counters.h"
 #include "base/log.h"
 #include "base/scope_exit.h"
 #include "metadata/recovery/witness_probe.h"
@@ -28,6 +29,11 @@ constexpr Duration kPublicationTimeout = 8s;
 constexpr Duration kTransferInterval = 1s;
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kMaxSurveyInterval = 1s;
+// The thread sleeps until all replies that a commit needs have arrived, but at most this long.
+constexpr Duration kMaxReplyCoalescingDelay = 500us;
+
+const Counter kLateCommits("late_witnessed_commits");
+const Counter kReplayedCommits("replayed_commits");
 
 // Such a group may have formed on blank disks, whichever election its leader has won.
 bool has_never_served(const HistoryGuard::GuardedGroup& group) {
@@ -94,12 +100,48 @@ Status HistoryGuard::check_not_rolled_back() const {
   return {};
 }
 
-Task<Status> HistoryGuard::wait_until_witnessed(uint64_t position, WitnessRequirement requirement) {
+void HistoryGuard::publish_commit(uint64_t index, ByteSpan command) {
+  commits_.add_commit(group_.get_history(), index, command);
+  commit_callback_.schedule_last();
+}
+
+bool HistoryGuard::may_publish_commits() const {
+  return group_.requires_witnesses && group_.replica.get_format_version() >= kFormatVersion4;
+}
+
+void HistoryGuard::request_publication(uint64_t position) {
   if (position > awaited_position_) {
     awaited_position_ = position;
     publish_callback_.schedule_last();
   }
-  return wait_for_position(publication_, group_.requires_witnesses ? position : 0, requirement);
+}
+
+Task<Status> HistoryGuard::wait_until_witnessed(uint64_t position, WitnessRequirement requirement) {
+  request_publication(position);
+  return wait_for_position(publication_, group_.requires_witnesses ? position : 0, requirement,
+                           /*accepts_commits=*/false);
+}
+
+Task<Status> HistoryGuard::wait_until_commits_witnessed(uint64_t position,
+                                                        WitnessRequirement requirement,
+                                                        Duration delay) {
+  if (!may_publish_commits()) {
+    co_return co_await wait_until_witnessed(position, requirement);
+  }
+  const std::shared_ptr<Publication> publication = publication_;  // It may outlive this object.
+  const Instant late_time = get_time() + delay;
+  commit_callback_.schedule_last();  // A commit that fits in no message needs its position.
+  while (!publication->is_ended && get_witnessed_commit_position() < position) {
+    if (get_time() >= late_time || !commits_.may_cover(position)) {
+      kLateCommits.add();
+      commits_.demote_late_witnesses(position);
+      request_publication(position);
+      break;
+    }
+    co_await publication->changed.wait_until(late_time);
+  }
+  co_return co_await wait_for_position(publication, position, requirement,
+                                       /*accepts_commits=*/true);
 }
 
 // A new generation publishes nothing while it may be abandoned.
@@ -109,9 +151,11 @@ Task<Status> HistoryGuard::wait_until_change_witnessed(WitnessRequirement requir
 }
 
 Task<Status> HistoryGuard::wait_for_position(std::shared_ptr<Publication> publication,
-                                             uint64_t position, WitnessRequirement requirement) {
+                                             uint64_t position, WitnessRequirement requirement,
+                                             bool accepts_commits) {
   const Instant deadline = get_time() + kPublicationTimeout;
-  while (publication->positions[std::to_underlying(requirement)] < position) {
+  while (publication->positions[std::to_underlying(requirement)] < position &&
+         (!accepts_commits || publication->covered_position < position)) {
     if (publication->is_ended || get_time() >= deadline) {
       co_return make_error(ErrorCode::kUnavailable,
                            "too few storage nodes have stored position {}: see 'caldera status'",
@@ -182,6 +226,7 @@ Task<> HistoryGuard::guard_history() {
     co_await rollback_checks_.join();
     advance_state(HistoryStatus::STATE_AWAITING_GROUPS);
     co_await wait_for_other_groups();
+    co_await replay_lost_commits();
   }
   advance_state(HistoryStatus::STATE_CURRENT);
   if (check_current()) {
@@ -239,7 +284,8 @@ Task<> HistoryGuard::detect_later_generation() {
 void HistoryGuard::advance_state(HistoryStatus::State state) {
   status_.set_state(std::max(status_.state(), state));
   if (status_.state() >= HistoryStatus::STATE_CURRENT) {
-    group_.replica.set_rolled_back(!check_not_rolled_back());
+    group_.replica.set_rolled_back_group(check_not_rolled_back() ? std::nullopt
+                                                                 : std::optional(group_.id.value));
   }
 }
 
@@ -322,9 +368,44 @@ bool HistoryGuard::update_awaited_witnesses(const std::set<NodeId>& confirming_n
 
 Task<> HistoryGuard::query_witness(NodeId node, std::set<NodeId>& confirming_nodes) {
   const ScopeExit end_call([&] { called_nodes_.erase(node); });
-  const Result<uint64_t> position = co_await load_witnessed_position(cluster_, group_.id, node);
-  if (position && make_claim(node, *position)) {
-    confirming_nodes.insert(node);
+  const History& history = group_.get_history();
+  // A leader of the lost history may still run. After the fence, it must store a position that this
+  // history lacks before it acknowledges a commit. A recovery gives up such commits.
+  const bool may_replay = history.needs_confirmation() && !history.is_reconciling() &&
+                          group_.id != ShardId() && may_publish_commits();
+  const Result<WitnessState> state = co_await load_witness_state(
+      cluster_, group_.id, node, may_replay ? history.get_confirmed_position() : 0);
+  if (!state || !make_claim(node, state->position)) {
+    co_return;
+  }
+  if (may_replay) {
+    const auto commits = list_lost_commits(history, state->commits);
+    if (!commits) {
+      co_return;
+    }
+    if (!commits->empty()) {
+      lost_commits_.merge(state->commits);
+    }
+  }
+  confirming_nodes.insert(node);
+}
+
+// They apply as if the last leader had replicated them, because no command that changes their
+// outcome is proposed before the confirmation.
+Task<> HistoryGuard::replay_lost_commits() {
+  const WitnessedCommits witnessed = std::exchange(lost_commits_, {});
+  const std::vector<ProposedCommit> commits =
+      list_lost_commits(group_.get_history(), witnessed).value();
+  for (const ProposedCommit& commit : commits) {
+    while (check_not_rolled_back() &&
+           !co_await group_.replica.propose(std::string(to_string_view(commit.command)))) {
+      co_await sleep_for(kRetryInterval);
+    }
+  }
+  if (!commits.empty() && check_not_rolled_back()) {
+    kReplayedCommits.add(commits.size());
+    log_info("commits replayed from witnesses",
+             {{"group", group_.id}, {"commit_count", commits.size()}});
   }
 }
 
@@ -336,8 +417,8 @@ Task<> HistoryGuard::wait_for_other_groups() {
     if (group_.id.value < states.size()) {
       states[group_.id.value].reset();
     }
-    const auto has_state = [&](HistoryStatus::State state) {
-      return std::ranges::count(states, std::optional(state)) != 0;
+    const auto find_state = [&](HistoryStatus::State state) {
+      return std::ranges::find(states, std::optional(state));
     };
     if (!check_not_rolled_back()) {
       co_return;
@@ -345,10 +426,11 @@ Task<> HistoryGuard::wait_for_other_groups() {
     // Only the cluster group, whose layout is the first, knows whether the cluster is established.
     const bool awaits_cluster_group =
         group_.id != ShardId() && has_never_served(group_) && !states.at(0);
-    if (has_state(HistoryStatus::STATE_ROLLED_BACK)) {
-      group_.replica.set_rolled_back(true);
-    } else if (!has_state(HistoryStatus::STATE_AWAITING_WITNESSES) && !awaits_cluster_group &&
-               !group_.replica.has_conflict_on_disk()) {
+    if (const auto rolled_back = find_state(HistoryStatus::STATE_ROLLED_BACK);
+        rolled_back != states.end()) {
+      group_.replica.set_rolled_back_group(rolled_back - states.begin());
+    } else if (find_state(HistoryStatus::STATE_AWAITING_WITNESSES) == states.end() &&
+               !awaits_cluster_group && !group_.replica.has_conflict_on_disk()) {
       co_return;
     }
     co_await sleep_for(
@@ -370,6 +452,9 @@ Task<> HistoryGuard::publish_positions() {
     if (get_time() >= selection_time || witnesses_.size() < kWitnessCount) {
       selection_time = get_time() + kWitnessSelectionInterval;
       witnesses_ = select_witnesses(group_.id, cluster_.get_storage_nodes());
+      auto fixed_witnesses = select_fixed_witnesses(group_.id, cluster_.get_storage_nodes());
+      std::erase_if(fixed_witnesses, [this](NodeId node) { return !is_node_up(node); });
+      commits_.set_witnesses(fixed_witnesses);
     }
     for (const NodeId node : witnesses_) {
       missed_round_counts_[node] += is_informed(node) ? 0 : 1;
@@ -391,6 +476,20 @@ void HistoryGuard::publish_awaited_position() {
   }
 }
 
+void HistoryGuard::publish_commits() {
+  if (!may_publish_commits()) {
+    return;
+  }
+  const uint64_t position = commits_.get_last_position(group_.get_history());
+  for (const NodeId node : commits_.select_witnesses_to_call(position, called_nodes_)) {
+    called_nodes_.insert(node);
+    tasks_.spawn(publish_position(node));
+  }
+  if (const unsigned count = commits_.count_awaited_calls(position); count > 1) {
+    Scheduler::get_current().coalesce_next_wakeup({count, kMaxReplyCoalescingDelay});
+  }
+}
+
 bool HistoryGuard::is_node_up(NodeId node) const {
   const StorageNode* const storage_node = cluster_.find_storage_node(node);
   return storage_node != nullptr && storage_node->info.is_up();
@@ -400,6 +499,7 @@ bool HistoryGuard::is_node_up(NodeId node) const {
 // selection stays the same. Therefore all but 3 of the responsive witnesses count.
 void HistoryGuard::update_witnessed_position() {
   std::array<uint64_t, kWitnessCount> positions{};
+  CALDERA_ASSERT(witnesses_.size() <= positions.size());
   std::ranges::transform(witnesses_, positions.begin(),
                          [&](NodeId node) { return published_positions_[node]; });
   std::ranges::sort(positions, std::greater());
@@ -489,13 +589,32 @@ Task<> HistoryGuard::publish_position(NodeId node) {
   const uint64_t position = group_.get_history().get_position();
   proto::ClaimHistoryRequest request;
   request.set_format_version(group_.replica.get_format_version());
-  if (co_await call_with_claim(node, methods::kClaimHistory, request)) {
+  const WitnessedCommits commits =
+      may_publish_commits() ? commits_.get_commits(group_.get_history()) : WitnessedCommits();
+  const uint64_t last_position = std::max(position, commits.header.last_position);
+  commits_.start_call(node, last_position);
+  const Result<Buffer> payload = co_await call_with_claim(
+      node, methods::kClaimHistory, request,
+      commits.entries.empty() ? BufferChain() : commits.encode(), rpc::Lane::kForeground);
+  called_nodes_.erase(node);
+  uint64_t covered_position = 0;
+  if (payload) {
+    const auto stored = WitnessedCommits::parse(*payload);
+    covered_position =
+        stored && stored->header.last_position == last_position ? last_position : position;
     published_positions_[node] = position;
     missed_round_counts_.erase(node);
     update_publication_lag();
     publish_callback_.schedule_last();
   }
-  called_nodes_.erase(node);
+  commits_.finish_call(node, covered_position);
+  if (const uint64_t current = commits_.get_covered_position();
+      may_publish_commits() &&
+      (current > publication_->covered_position || covered_position < last_position)) {
+    publication_->covered_position = std::max(publication_->covered_position, current);
+    publication_->changed.notify_all();
+  }
+  commit_callback_.schedule_last();
 }
 
 }  // namespace caldera

@@ -6,6 +6,7 @@
 #include <memory>
 #include <set>
 
+#include "metadata/recovery/commit_publication.h"
 #include "metadata/recovery/history.h"
 #include "protocol/cluster_client.h"
 #include "raft/group.h"
@@ -23,7 +24,8 @@ enum class WitnessRequirement {
 // Replicas that all start on old disks cannot tell, but the group's witnesses can. The guard sends
 // them each new position, and asks them after a recovery election. A group that turns out to be
 // rolled back halts: it would serve stale data, and acknowledge writes that its current disks do
-// not have.
+// not have. The last commits of a shard are the exception: the witnesses store these themselves,
+// during the Raft round, and the guard proposes them again if the history lacks them.
 class HistoryGuard {
  public:
   struct GuardedGroup {
@@ -58,9 +60,17 @@ class HistoryGuard {
   // Sends the new position to the witnesses soon. May be called while a command is applied.
   void notify_change() { position_changed_.notify_all(); }
 
+  // Sends `command` to the witnesses. Must be called for each commit that is proposed, at `index`.
+  void publish_commit(uint64_t index, ByteSpan command);
+
   // Publishes at once, and succeeds when the witnesses have stored `position`, which the history
   // includes. Fails with kUnavailable after a timeout, or when this object is destroyed.
   Task<Status> wait_until_witnessed(uint64_t position, WitnessRequirement requirement);
+
+  // The same for the commits up to `position`, which also succeeds when the witnesses cover them.
+  // It publishes the position only if that is impossible, or has not happened after `delay`.
+  Task<Status> wait_until_commits_witnessed(uint64_t position, WitnessRequirement requirement,
+                                            Duration delay = {});
 
   // The same for the current position, after a management command. A recovery waits for no witness.
   Task<Status> wait_until_change_witnessed(
@@ -77,23 +87,29 @@ class HistoryGuard {
     return publication_->positions[std::to_underlying(WitnessRequirement::kEnough)];
   }
 
+  // The same for the commits alone.
+  uint64_t get_witnessed_commit_position() const {
+    return std::max(get_witnessed_position(), publication_->covered_position);
+  }
+
   // Returns a claim that covers `known_position`, which `node` has stored. Halts the group if its
   // history lacks that position.
   Result<proto::HistoryClaim> make_claim(NodeId node, uint64_t known_position);
 
-  // Sends `request` with a claim, and succeeds if `node` has accepted it.
+  // Sends `request` with a claim, and returns the response's payload if `node` has accepted it.
   template <typename Request>
-  Task<Status> call_with_claim(NodeId node, rpc::Method<Request, proto::ClaimResponse> method,
-                               Request request) {
+  Task<Result<Buffer>> call_with_claim(NodeId node,
+                                       rpc::Method<Request, proto::ClaimResponse> method,
+                                       Request request, BufferChain payload = {},
+                                       rpc::Lane lane = rpc::Lane::kBulk) {
     uint64_t known_position = 0;
     for (int attempt = 0; attempt < kMaxClaimAttemptCount; ++attempt) {
       CO_ASSIGN_OR_RETURN(*request.mutable_claim(), make_claim(node, known_position));
       CO_RETURN_IF_ERROR(check_current());
-      CO_ASSIGN_OR_RETURN(
-          const auto response,
-          co_await cluster_.call_node(node, method, request, {}, {.lane = rpc::Lane::kBulk}));
+      CO_ASSIGN_OR_RETURN(const auto response, co_await cluster_.call_node(
+                                                   node, method, request, payload, {.lane = lane}));
       if (response.body.is_accepted()) {
-        co_return Status();
+        co_return response.payload;
       }
       known_position = response.body.known_position();
     }
@@ -106,12 +122,13 @@ class HistoryGuard {
 
   struct Publication {
     std::array<uint64_t, 2> positions{};  // The highest one that meets each WitnessRequirement.
+    uint64_t covered_position = 0;        // See CommitPublication.
     bool is_ended = false;
     WaitQueue changed;
   };
 
   static Task<Status> wait_for_position(std::shared_ptr<Publication> publication, uint64_t position,
-                                        WitnessRequirement requirement);
+                                        WitnessRequirement requirement, bool accepts_commits);
 
   Task<> guard_history();
   Task<> start_timeline(bool needs_confirmation);
@@ -124,9 +141,13 @@ class HistoryGuard {
   bool update_awaited_witnesses(const std::set<NodeId>& confirming_nodes);
   Task<> query_witness(NodeId node, std::set<NodeId>& confirming_nodes);
   Task<> wait_for_other_groups();
+  Task<> replay_lost_commits();
   Task<> publish_positions();
   Task<> publish_position(NodeId node);
   void publish_awaited_position();
+  void publish_commits();
+  void request_publication(uint64_t position);
+  bool may_publish_commits() const;
   void update_witnessed_position();
   bool is_node_up(NodeId node) const;
   void update_publication_lag();
@@ -146,8 +167,11 @@ class HistoryGuard {
   uint64_t viewless_round_count_ = 0;  // In which a position was awaited without a cluster view.
   // Any position that this term publishes includes those of earlier terms.
   uint64_t awaited_position_ = 0;
+  CommitPublication commits_;
+  WitnessedCommits lost_commits_;  // The latest ones that a confirmation has found.
   const std::shared_ptr<Publication> publication_ = std::make_shared<Publication>();
   Callback publish_callback_{[this] { publish_awaited_position(); }};
+  Callback commit_callback_{[this] { publish_commits(); }};
   WaitQueue position_changed_;
   TaskScope rollback_checks_;
   TaskScope leadership_transfer_;

@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration kProbeTimeout = 1s;
 
-Task<> count_reply(Task<Result<uint64_t>> query, size_t& reply_count) {
+Task<> count_reply(Task<Result<WitnessState>> query, size_t& reply_count) {
   if (co_await query) {
     ++reply_count;
   }
@@ -16,14 +16,22 @@ Task<> count_reply(Task<Result<uint64_t>> query, size_t& reply_count) {
 
 }  // namespace
 
-Task<Result<uint64_t>> load_witnessed_position(ClusterClient& cluster, ShardId group, NodeId node) {
+Result<WitnessState> WitnessState::parse(const rpc::Received<proto::ClaimResponse>& response) {
+  ASSIGN_OR_RETURN(WitnessedCommits commits, WitnessedCommits::parse(response.payload));
+  return WitnessState{response.body.known_position(), std::move(commits)};
+}
+
+Task<Result<WitnessState>> load_witness_state(ClusterClient& cluster, ShardId group, NodeId node,
+                                              uint64_t fence_position, Duration timeout) {
   proto::ClaimHistoryRequest request;
   request.mutable_claim()->set_cluster_uuid(cluster.get_cluster_uuid());
   request.mutable_claim()->set_group(group.value);
-  CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await cluster.call_node(node, methods::kClaimHistory, request, {},
-                                                 {.lane = rpc::Lane::kBulk}));
-  co_return response.body.known_position();
+  const WitnessedCommits fence{{.fence_position = fence_position}};
+  CO_ASSIGN_OR_RETURN(const auto response, co_await cluster.call_node(
+                                               node, methods::kClaimHistory, request,
+                                               fence_position == 0 ? BufferChain() : fence.encode(),
+                                               {.timeout = timeout, .lane = rpc::Lane::kBulk}));
+  co_return WitnessState::parse(response);
 }
 
 Task<Result<proto::Empty>> probe_witnesses(ClusterClient& cluster, ShardId group) {
@@ -34,7 +42,7 @@ Task<Result<proto::Empty>> probe_witnesses(ClusterClient& cluster, ShardId group
   size_t reply_count = 0;
   TaskScope queries;
   for (const NodeId node : witnesses) {
-    queries.spawn(count_reply(load_witnessed_position(cluster, group, node), reply_count));
+    queries.spawn(count_reply(load_witness_state(cluster, group, node), reply_count));
   }
   while (reply_count < std::min(witnesses.size(), kMinInformedWitnessCount)) {
     if (queries.empty() || get_time() >= deadline) {

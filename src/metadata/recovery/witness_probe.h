@@ -5,6 +5,7 @@
 #include "protocol/cluster_client.h"
 #include "protocol/history.pb.h"
 #include "protocol/map.pb.h"
+#include "protocol/witnessed_commits.h"
 #include "rpc/method.h"
 
 namespace caldera {
@@ -15,8 +16,21 @@ namespace methods {
 inline constexpr rpc::Method<proto::GetHistoryStatusRequest, proto::Empty> kProbeWitnesses{731};
 }  // namespace methods
 
-// Returns the newest position of `group` that `node` has stored.
-Task<Result<uint64_t>> load_witnessed_position(ClusterClient& cluster, ShardId group, NodeId node);
+// What one storage node has stored of one group.
+struct WitnessState {
+  static Result<WitnessState> parse(const rpc::Received<proto::ClaimResponse>& response);
+
+  // No change after it has been acknowledged with this witness.
+  uint64_t get_last_position() const { return std::max(position, commits.header.last_position); }
+
+  uint64_t position = 0;
+  WitnessedCommits commits;
+};
+
+// First raises the witness's WitnessedCommits::Header::fence_position, durably.
+Task<Result<WitnessState>> load_witness_state(ClusterClient& cluster, ShardId group, NodeId node,
+                                              uint64_t fence_position = 0,
+                                              Duration timeout = rpc::kDefaultCallTimeout);
 
 // The handler of methods::kProbeWitnesses.
 Task<Result<proto::Empty>> probe_witnesses(ClusterClient& cluster, ShardId group);

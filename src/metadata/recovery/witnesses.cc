@@ -42,9 +42,14 @@ std::vector<NodeId> select_witnesses(ShardId group, const HashMap<NodeId, Storag
   return select_by_rank(group, nodes, /*prefers_running_nodes=*/true);
 }
 
+std::vector<NodeId> select_fixed_witnesses(ShardId group,
+                                           const HashMap<NodeId, StorageNode>& nodes) {
+  return select_by_rank(group, nodes, /*prefers_running_nodes=*/false);
+}
+
 std::vector<NodeId> list_awaited_witnesses(ShardId group, const HashMap<NodeId, StorageNode>& nodes,
                                            const std::set<NodeId>& confirming_nodes) {
-  std::vector<NodeId> silent_nodes = select_by_rank(group, nodes, /*prefers_running_nodes=*/false);
+  std::vector<NodeId> silent_nodes = select_fixed_witnesses(group, nodes);
   std::erase_if(silent_nodes, [&](NodeId node) { return confirming_nodes.contains(node); });
   if (silent_nodes.size() <= kWitnessCount - kMinInformedWitnessCount) {
     silent_nodes.clear();

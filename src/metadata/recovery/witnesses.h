@@ -27,8 +27,11 @@ constexpr size_t get_witness_quorum_size(size_t witness_count) {
 std::vector<NodeId> select_witnesses(ShardId group, const HashMap<NodeId, StorageNode>& nodes);
 
 // The fixed witnesses are those that select_witnesses() chooses whenever they are up. Their
-// substitutes may never have been told a position. Returns those that are not in
-// `confirming_nodes`, or none if enough are.
+// substitutes may never have been told a position.
+std::vector<NodeId> select_fixed_witnesses(ShardId group,
+                                           const HashMap<NodeId, StorageNode>& nodes);
+
+// Returns the fixed witnesses that are not in `confirming_nodes`, or none if enough are.
 std::vector<NodeId> list_awaited_witnesses(ShardId group, const HashMap<NodeId, StorageNode>& nodes,
                                            const std::set<NodeId>& confirming_nodes);
 

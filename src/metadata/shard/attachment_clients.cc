@@ -9,6 +9,21 @@ constexpr size_t kMaxUnusedClientCount = 16;
 
 }  // namespace
 
+void AttachmentClients::list_last_client(Client client, const std::string& new_key) {
+  listed.emplace(last, std::move(client));
+  if (key.bytes.empty()) {
+    key = {new_key, last};
+  }
+}
+
+// Half of the list stays free for later clients.
+void AttachmentClients::list_legacy_clients(bool are_read_only) {
+  listed[writer.value_or(last)].is_read_only = are_read_only;
+  for (uint64_t age = 0; age <= last.value && age < kMaxListedCount / 2; ++age) {
+    listed[ClientId(last.value - age)].is_read_only = are_read_only;
+  }
+}
+
 void AttachmentClients::add_unused_client(const std::string& new_key) {
   unused.insert(last);
   if (unused.size() > kMaxUnusedClientCount) {
@@ -51,6 +66,16 @@ proto::shard_log::ClientsRecord encode_clients(const AttachmentClients& clients)
   }
   record.set_key(clients.key.bytes);
   record.set_first_tagged(clients.key.first_tagged.value);
+  for (const auto& [id, client] : clients.listed) {
+    proto::shard_log::ClientsRecord::Client& item = *record.add_listed();
+    item.set_id(id.value);
+    item.set_host(client.host);
+    item.set_is_read_only(client.is_read_only);
+    item.set_attach_index(client.attach_index);
+  }
+  if (clients.ownership.revision != 0) {
+    *record.mutable_ownership() = to_proto(clients.ownership);
+  }
   return record;
 }
 
@@ -67,6 +92,10 @@ AttachmentClients decode_clients(const proto::shard_log::ClientsRecord& record) 
     clients.unused.emplace(client);
   }
   clients.key = {record.key(), ClientId(record.first_tagged())};
+  for (const proto::shard_log::ClientsRecord::Client& item : record.listed()) {
+    clients.listed[ClientId(item.id())] = {item.host(), item.is_read_only(), item.attach_index()};
+  }
+  clients.ownership = from_proto(record.ownership());
   return clients;
 }
 

@@ -14,17 +14,6 @@ bool are_secrets_equal(std::string_view left, std::string_view right) {
   return left.size() == right.size() && CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
 }
 
-// Returns the field that names the attachment of `target`.
-Result<AttachmentId*> get_attachment_field(ShardState& state, const proto::Target& target) {
-  const VolumeId id(target.volume());
-  if (target.snapshot().empty()) {
-    RETURN_IF_ERROR(state.get_volume(id));
-    return &state.volumes.get_mutable(id).attachment;
-  }
-  RETURN_IF_ERROR(state.get_snapshot(target));
-  return &state.volumes.get_mutable(id).get_mutable_snapshot(target.snapshot()).attachment;
-}
-
 void begin_lease(ShardState& state, AttachmentId id, const proto::OpenAttachmentRequest& request) {
   const SessionId session(request.session());
   AttachmentState& attachment = state.attachments.get_mutable(id);
@@ -44,23 +33,41 @@ void begin_lease(ShardState& state, AttachmentId id, const proto::OpenAttachment
   attachment.epoch = map.epoch;
 }
 
-void remove_attachment(ShardState& state, AttachmentId& field) {
-  if (const AttachmentState* const attachment = state.attachments.find(field)) {
-    if (attachment->is_held) {
-      revoke_lease(state, field);
-    }
-    state.attachments.erase(std::exchange(field, AttachmentId()));
-  }
-}
-
 // Release 0.1.0 lets every client write, so its commands void the earlier displacements.
 bool is_from_previous_release(const ShardState& state, const auto& request) {
   return state.format_version < kFormatVersion2 && !request.tracks_clients();
 }
 
-bool is_lease_current(const ShardState& state, SessionId session, LeaseId lease) {
-  return state.current_leases.contains({session, lease.attachment}) &&
-         state.attachments.get(lease.attachment).epoch == lease.epoch;
+// Adds a client to `attachment`, unless `item` is a repetition of the one that created it.
+Status add_client(const ShardState& state, const proto::AttachRequest& request,
+                  const proto::AttachRequest::Item& item, AttachmentState& attachment,
+                  proto::AttachResponse::Attachment& result) {
+  AttachmentClients& clients = attachment.clients;
+  const bool is_later_client = attachment.secret != item.secret();
+  if (is_later_client && clients.listed.size() >= AttachmentClients::kMaxListedCount) {
+    return make_error(ErrorCode::kConflict,
+                      "'{}' has the maximum of {} clients: reuse a URI, or list them with "
+                      "'caldera volume info' and revoke the unused ones with 'caldera volume "
+                      "detach --client'",
+                      state.format_target(attachment.target), clients.listed.size());
+  }
+  if (clients.listed.empty()) {
+    clients = {.is_last_known = true, .writer = std::nullopt};
+  }
+  if (is_later_client || clients.listed.empty()) {
+    clients.last.value += is_later_client ? 1 : 0;
+    clients.list_last_client(
+        {request.host(), request.is_read_only() || !attachment.target.snapshot.empty(),
+         state.request_index},
+        item.client_key().substr(0, kAttachmentSecretSize));
+  }
+  const ClientId client = is_later_client ? clients.last : ClientId();
+  result.set_client(clients.key.add_tag(client).value);
+  if (const std::optional<ClientId> owner = attachment.find_active_owner();
+      owner && owner != client && !request.is_read_only()) {
+    result.set_owner(owner->value);
+  }
+  return {};
 }
 
 Status attach_target(ShardState& state, const proto::AttachRequest& request,
@@ -71,6 +78,11 @@ Status attach_target(ShardState& state, const proto::AttachRequest& request,
         ErrorCode::kInvalidArgument,
         "attach needs a gateway and a secret of {} bytes: gateway='{}' secret_size={}",
         kAttachmentSecretSize, item.gateway(), item.secret().size());
+  }
+  if (state.format_version >= kFormatVersion4 &&
+      request.host().size() > AttachmentClients::kMaxHostSize) {
+    return make_error(ErrorCode::kInvalidArgument, "host has {} bytes, above {}",
+                      request.host().size(), AttachmentClients::kMaxHostSize);
   }
   ASSIGN_OR_RETURN(AttachmentId* const field, get_attachment_field(state, item.target()));
   AttachmentState* attachment = state.attachments.find_mutable(*field);
@@ -88,7 +100,9 @@ Status attach_target(ShardState& state, const proto::AttachRequest& request,
   if (attachment->gateway != item.gateway()) {
     return state.check_detached(*field);
   }
-  if (is_from_previous_release(state, request)) {
+  if (state.format_version >= kFormatVersion4) {
+    RETURN_IF_ERROR(add_client(state, request, item, *attachment, result));
+  } else if (is_from_previous_release(state, request)) {
     attachment->clients = {.last = attachment->clients.last};
   } else if (!attachment->is_shared && attachment->target.snapshot.empty()) {
     AttachmentClients& clients = attachment->clients;
@@ -109,8 +123,12 @@ Status attach_target(ShardState& state, const proto::AttachRequest& request,
   return {};
 }
 
-Status detach_target(ShardState& state, const proto::Target& target) {
+Status detach_target(ShardState& state, const proto::Target& target, bool requires_no_owner) {
   ASSIGN_OR_RETURN(AttachmentId* const field, get_attachment_field(state, target));
+  const AttachmentState* const attachment = state.attachments.find(*field);
+  if (requires_no_owner && attachment != nullptr) {
+    RETURN_IF_ERROR(check_no_active_owner(state, *attachment));
+  }
   remove_attachment(state, *field);
   return {};
 }
@@ -141,7 +159,7 @@ proto::OpenAttachmentResponse describe_lease(const ShardState& state,
   response.set_name(state.format_target(attachment.target));
   response.set_is_shared(attachment.is_shared);
   response.set_volume(attachment.target.volume.value);
-  if (attachment.clients.writer) {
+  if (attachment.is_exclusive() && attachment.clients.writer) {
     response.set_writing_client(attachment.clients.writer->value);
   }
   for (const ClientId client : attachment.clients.displaced) {
@@ -150,6 +168,13 @@ proto::OpenAttachmentResponse describe_lease(const ShardState& state,
   for (const ClientId client : attachment.clients.unused) {
     response.add_unused_clients(client.value);
   }
+  for (const auto& [id, client] : attachment.clients.listed) {
+    response.add_clients(id.value);
+    if (client.is_read_only) {
+      response.add_read_only_clients(id.value);
+    }
+  }
+  *response.mutable_ownership() = to_proto(attachment.clients.ownership);
   response.set_client_key(attachment.clients.key.bytes);
   response.set_first_tagged_client(attachment.clients.key.first_tagged.value);
   if (const SnapshotState* const snapshot = volume.find_snapshot(attachment.target.snapshot)) {
@@ -176,6 +201,30 @@ void expire_lease(ShardState& state, SessionState& session, LeaseId lease) {
 
 }  // namespace
 
+Result<AttachmentId*> get_attachment_field(ShardState& state, const proto::Target& target) {
+  const VolumeId id(target.volume());
+  if (target.snapshot().empty()) {
+    RETURN_IF_ERROR(state.get_volume(id));
+    return &state.volumes.get_mutable(id).attachment;
+  }
+  RETURN_IF_ERROR(state.get_snapshot(target));
+  return &state.volumes.get_mutable(id).get_mutable_snapshot(target.snapshot()).attachment;
+}
+
+void remove_attachment(ShardState& state, AttachmentId& field) {
+  if (const AttachmentState* const attachment = state.attachments.find(field)) {
+    if (attachment->is_held) {
+      revoke_lease(state, field);
+    }
+    state.attachments.erase(std::exchange(field, AttachmentId()));
+  }
+}
+
+bool is_lease_current(const ShardState& state, SessionId session, LeaseId lease) {
+  return state.current_leases.contains({session, lease.attachment}) &&
+         state.attachments.get(lease.attachment).epoch == lease.epoch;
+}
+
 Result<proto::AttachResponse> attach_targets(ShardState& state,
                                              const proto::AttachRequest& request) {
   proto::AttachResponse response;
@@ -188,7 +237,9 @@ Result<proto::AttachResponse> attach_targets(ShardState& state,
 
 Result<proto::BatchResponse> detach_targets(ShardState& state,
                                             const proto::TargetsRequest& request) {
-  return apply_batch(state, request.targets(), detach_target);
+  return apply_batch(state, request.targets(), [&](ShardState& modified, const auto& target) {
+    return detach_target(modified, target, request.requires_no_owner());
+  });
 }
 
 Result<const AttachmentState*> authenticate_attachment(
@@ -260,34 +311,6 @@ Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
     response.set_write_records(state.attachments.get(id).write_records.encode_all_records());
   }
   return response;
-}
-
-Result<proto::Empty> claim_attachment(ShardState& state,
-                                      const proto::ClaimAttachmentRequest& request) {
-  const SessionId session(request.session());
-  const LeaseId lease = from_proto(request.lease());
-  const ClientId client(request.client());
-  RETURN_IF_ERROR(state.get_session(session));
-  if (!is_lease_current(state, session, lease)) {
-    return make_error(ErrorCode::kFenced, "session {} does not hold attachment {} under epoch {}",
-                      session, lease.attachment, lease.epoch);
-  }
-  AttachmentState& attachment = state.attachments.get_mutable(lease.attachment);
-  attachment.clients.unused.erase(client);
-  if (client == attachment.clients.writer ||
-      (request.is_connection_only() && state.format_version >= kFormatVersion3)) {
-    return proto::Empty();
-  }
-  if (!attachment.clients.try_set_writer(client)) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "client {} of {} is displaced or unknown: 'caldera volume attach' prints a "
-                      "URI that may write",
-                      client, state.format_target(attachment.target));
-  }
-  for (const uint64_t displaced_client : request.displaced_clients()) {
-    attachment.clients.displace_client(ClientId(displaced_client));
-  }
-  return proto::Empty();
 }
 
 Result<proto::Empty> set_clients(ShardState& state, const proto::shard_log::SetClients& request) {

@@ -1,5 +1,6 @@
 #include "base/protobuf.h"
 #include "metadata/shard/checkpoint.h"
+#include "metadata/shard/invariants.h"
 #include "metadata/shard/mutations.h"
 #include "metadata/shard/shard_log.pb.h"
 
@@ -28,6 +29,9 @@ void restore_globals(ShardState& state, const records::Globals& record) {
   }
   for (const uint32_t node : record.retired_nodes()) {
     state.retired_nodes.emplace(node);
+  }
+  for (const proto::NodeIncarnation& entry : record.node_incarnations()) {
+    state.node_incarnations.emplace(NodeId(entry.node()), entry.incarnation());
   }
   for (const auto& unpin : record.pending_unpins()) {
     state.pending_unpins.emplace(unpin.clone(), unpin.shard());
@@ -255,6 +259,7 @@ class Restorer final : public raft::CheckpointRestorer {
                         "the checkpoint of shard {} is truncated: unparsed_bytes={}", state_.shard,
                         input_.size());
     }
+    RETURN_IF_ERROR(check_invariants(state_));
     state_.observer = destination_.observer;
     destination_ = std::move(state_);
     return {};

@@ -34,6 +34,12 @@ CheckpointRecord make_globals_record(const ShardTables& tables) {
   for (const NodeId node : tables.retired_nodes) {
     output.add_retired_nodes(node.value);
   }
+  for (const auto& [node, incarnation] : std::map<NodeId, Incarnation>(
+           tables.node_incarnations.begin(), tables.node_incarnations.end())) {
+    proto::NodeIncarnation& entry = *output.add_node_incarnations();
+    entry.set_node(node.value);
+    entry.set_incarnation(incarnation);
+  }
   for (const auto& [clone, shard] : tables.pending_unpins) {
     auto& unpin = *output.add_pending_unpins();
     unpin.set_clone(clone.value);

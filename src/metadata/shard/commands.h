@@ -39,6 +39,10 @@ Result<proto::Empty> advance_watermark(ShardState& state,
 Result<proto::Empty> close_session(ShardState& state, const proto::CloseSessionRequest& request);
 
 // attachment_commands.cc
+// Not commands. The field names the attachment of `target`.
+Result<AttachmentId*> get_attachment_field(ShardState& state, const proto::Target& target);
+bool is_lease_current(const ShardState& state, SessionId session, LeaseId lease);
+void remove_attachment(ShardState& state, AttachmentId& field);
 Result<proto::AttachResponse> attach_targets(ShardState& state,
                                              const proto::AttachRequest& request);
 Result<proto::BatchResponse> detach_targets(ShardState& state,
@@ -54,8 +58,6 @@ bool is_reserved_for_other_member(const AttachmentState& attachment,
 Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
                                                       const proto::OpenAttachmentRequest& request);
 Result<proto::Empty> set_clients(ShardState& state, const proto::shard_log::SetClients& request);
-Result<proto::Empty> claim_attachment(ShardState& state,
-                                      const proto::ClaimAttachmentRequest& request);
 Result<proto::BatchResponse> move_attachments(ShardState& state,
                                               const proto::MoveAttachmentsRequest& request);
 Result<proto::Empty> set_volume_limits(ShardState& state,
@@ -63,6 +65,17 @@ Result<proto::Empty> set_volume_limits(ShardState& state,
 Result<proto::Empty> release_lease(ShardState& state, const proto::ReleaseLeaseRequest& request);
 Result<proto::Empty> expire_leases(ShardState& state,
                                    const proto::shard_log::ExpireLeases& request);
+
+// client_commands.cc
+Result<proto::Empty> store_ownership(ShardState& state,
+                                     const proto::StoreOwnershipRequest& request);
+Result<proto::Empty> claim_attachment(ShardState& state,
+                                      const proto::ClaimAttachmentRequest& request);
+Result<proto::BatchResponse> hand_over(ShardState& state, const proto::ClientRequest& request);
+Result<proto::BatchResponse> revoke_client(ShardState& state, const proto::ClientRequest& request);
+// Not commands. The second is part of the activation of format version 4.
+Status check_no_active_owner(const ShardState& state, const AttachmentState& attachment);
+void list_legacy_clients(ShardState& state);
 
 // commit_command.cc
 // Appends a MapCommitResult for each map of `request` to `results`.
@@ -171,6 +184,9 @@ inline constexpr Command kMoveAttachments{28, move_attachments};
 inline constexpr Command kClaimAttachment{29, claim_attachment};
 inline constexpr Command kDropUnusedRanges{30, drop_unused_ranges};
 inline constexpr Command kSetClients{31, set_clients};
+inline constexpr Command kStoreOwnership{32, store_ownership, kFormatVersion4};
+inline constexpr Command kHandOver{33, hand_over, kFormatVersion4};
+inline constexpr Command kRevokeClient{34, revoke_client, kFormatVersion4};
 inline constexpr Command kCreateSnapshotSet{40, create_snapshot_set};
 inline constexpr Command kDeleteSnapshotSet{41, delete_snapshot_set};
 inline constexpr Command kPrepareSnapshots{42, prepare_snapshots, kFormatVersion2};
@@ -212,6 +228,7 @@ inline constexpr std::tuple kAllCommands{
     kFlatten,
     kFlattenMaps,
     kFlattenVolumes,
+    kHandOver,
     kMarkMissing,
     kMoveAttachments,
     kOpenAttachment,
@@ -231,11 +248,13 @@ inline constexpr std::tuple kAllCommands{
     kRestorePins,
     kRetainSources,
     kRetireNodes,
+    kRevokeClient,
     kRollbackVolumes,
     kSetClients,
     kSetVolumeLimits,
     kSeverParents,
     kStartGeneration,
+    kStoreOwnership,
     kUnpinSnapshots,
 };
 // clang-format on

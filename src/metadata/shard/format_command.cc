@@ -28,6 +28,9 @@ Result<proto::Empty> activate_format(ShardState& state,
   if (state.format_version < kFormatVersion3 && request.format_version() >= kFormatVersion3) {
     schedule_release_scans(state);
   }
+  if (state.format_version < kFormatVersion4 && request.format_version() >= kFormatVersion4) {
+    list_legacy_clients(state);
+  }
   state.format_version = std::max(state.format_version, request.format_version());
   return proto::Empty();
 }

@@ -128,7 +128,6 @@ Task<> LeaseTracker::run_timeout_loop() {
     const auto is_expired = [](const auto& entry) { return entry.second <= get_time(); };
     std::erase_if(resume_deadlines_, is_expired);
     std::erase_if(isolation_expiries_, is_expired);
-    std::erase_if(absent_writer_expiries_, is_expired);
     const ShardState& state = replica_.get_state();
     std::erase_if(sessions_,
                   [&](const auto& entry) { return !state.sessions.contains(entry.first); });
@@ -140,7 +139,8 @@ Task<> LeaseTracker::run_timeout_loop() {
     for (const auto& [id, session] : state.sessions) {
       SessionTimers& timers = sessions_[id];
       timers.silent_duration += options_.maintenance_interval;
-      if (timers.silent_duration >= timeout && !std::exchange(timers.is_closing, true)) {
+      if (timers.silent_duration >= timeout && !state.may_lack_commits() &&
+          !std::exchange(timers.is_closing, true)) {
         log_info("closing silent session",
                  {{"shard", state.shard}, {"session", id}, {"owner", session->owner}});
         silent_sessions.push_back(id);

@@ -64,11 +64,6 @@ class LeaseTracker {
     return isolation_expiries_.try_emplace(lease, Instant::min()).first->second;
   }
 
-  // The same for HolderRequest::reports_absent_writer.
-  Instant& get_absent_writer_expiry(LeaseId lease) {
-    return absent_writer_expiries_.try_emplace(lease, Instant::min()).first->second;
-  }
-
  private:
   struct SessionTimers {
     Instant lease_start_time = Instant::min();
@@ -105,7 +100,6 @@ class LeaseTracker {
   std::map<LeaseId, Instant> redirect_deadlines_;
   std::map<LeaseId, Instant> resume_deadlines_;
   std::map<LeaseId, Instant> isolation_expiries_;
-  std::map<LeaseId, Instant> absent_writer_expiries_;
   WaitQueue lease_revoked_;
   TaskScope tasks_;
 };

@@ -120,6 +120,9 @@ Task<> narrow_full_ranges(ShardReplica& replica, const ClusterClient& cluster,
   while (true) {
     co_await sleep_for(options.hidden_version_interval +
                        options.hidden_version_interval_per_map * state.maps.size());
+    if (state.may_lack_commits()) {
+      continue;
+    }
     for (const auto& request : plan_narrowings(state, cluster, options)) {
       if (co_await replica.propose(commands::kResizeRanges, request)) {
         log_info("ranges narrowed", {{"shard", state.shard},

@@ -91,6 +91,10 @@ Result<proto::Empty> repair_chunk(ShardState& state, const proto::RepairRequest&
 
 Result<proto::Empty> mark_missing(ShardState& state, const proto::ReportMissingRequest& request) {
   ASSIGN_OR_RETURN(const auto fragments, parse_records<FragmentId>(request.fragments()));
+  if (request.has_announcement()) {
+    state.node_incarnations[NodeId(request.announcement().node())] =
+        request.announcement().incarnation();
+  }
   for (const FragmentId& fragment : fragments) {
     if (const std::optional<ObjectId> object = state.references.find_object(fragment)) {
       mark_fragment_missing(state, *object, fragment.index);

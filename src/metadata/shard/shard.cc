@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "metadata/shard/commit_admission.h"
+#include "base/duration_histogram.h"
 #include "metadata/shard/queries.h"
 #include "metadata/shard/range_sizing.h"
 #include "metadata/shard/statistics.h"
@@ -20,6 +20,13 @@ constexpr size_t kChunksPerItem = 2;
 // out is loaded only if it is read.
 constexpr size_t kMaxReturnedRangeItemCount = 1024;
 constexpr size_t kMaxReturnedItemCount = 16 * kMaxReturnedRangeItemCount;
+
+const StageHistogram kWitnessStage("witness_wait");  // After the Raft round.
+
+// The other witnesses are called once a commit has waited this multiple of its Raft round for them.
+constexpr int kLateWitnessFactor = 2;
+constexpr Duration kMinWitnessDelay = 2ms;
+constexpr Duration kMaxWitnessDelay = 20ms;
 
 bool has_draining_lease(const SessionState& session) {
   return std::ranges::any_of(session.revoked_leases,
@@ -59,6 +66,18 @@ WitnessRequirement get_witness_requirement(const CommitView& request) {
   return has_data ? WitnessRequirement::kEnough : WitnessRequirement::kRunning;
 }
 
+// Whether `result` has the outcome APPLIED for each map.
+bool is_commit_applied(std::string_view result) {
+  const Result<ByteSpan> body = get_result_body(result);
+  for (ByteSpan rest = body.value_or(ByteSpan()); !rest.empty();
+       rest = rest.subspan(sizeof(MapCommitResult))) {
+    if (load_record<MapCommitResult>(rest).outcome != proto::CommitResponse::APPLIED) {
+      return false;
+    }
+  }
+  return body.has_value();
+}
+
 std::unexpected<Error> make_leader_change_error(ShardId shard) {
   return make_error(ErrorCode::kUnavailable,
                     "shard {} changed its leader before its witnesses answered", shard);
@@ -96,6 +115,16 @@ std::optional<MeasurementScopes> Shard::take_measurement_scopes() {
 Status Shard::check_serving(bool needs_current_history) {
   ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
   return needs_current_history ? leader->get_history_guard().check_current() : Status();
+}
+
+Status Shard::check_leases_unrevoked(SessionId id) {
+  RETURN_IF_ERROR(check_serving(/*needs_current_history=*/true));
+  ASSIGN_OR_RETURN(const SessionState* const session, get_state().get_session(id));
+  if (!session->revoked_leases.empty()) {
+    return make_error(ErrorCode::kFenced, "session {} has {} revoked leases", id,
+                      session->revoked_leases.size());
+  }
+  return {};
 }
 
 Result<proto::HistoryStatus> Shard::get_history_status() {
@@ -277,9 +306,6 @@ Task<Result<proto::OpenAttachmentResponse>> Shard::open_attachment(
   if (!response.has_snapshot_version()) {
     CO_RETURN_IF_ERROR(co_await wait_until_map_witnessed(MapId(response.map())));
   }
-  if (const MapState* const map = get_state().maps.find(MapId(response.map()))) {
-    response.set_last_commit_age_us((get_time() - replica_.get_last_commit_time(*map)) / 1us);
-  }
   co_return response;
 }
 
@@ -315,33 +341,47 @@ void Shard::propose_commit(const CommitView& commit, rpc::Responder responder) {
         {ErrorCode::kOverloaded, "the witnesses of the shard lag: see 'caldera status'"});
     return;
   }
-  const std::optional<Buffer> fenced_request = fence_maps_on_lost_disks(cluster_, commit);
-  const CommitView admitted =
-      fenced_request ? CommitView::parse(fenced_request->get_bytes()).value() : commit;
+  if (const Status status = get_admission().admit_commit(commit); !status) {
+    responder.send_error(status.error());
+    return;
+  }
   const std::string old_entry =
       get_state().format_version < kFormatVersion2
-          ? encode_command(commands::kVersion1CommitType, to_proto(admitted))
+          ? encode_command(commands::kVersion1CommitType, to_proto(commit))
           : "";
-  replica_.get_group().start_proposal(
-      old_entry.empty() ? to_string_view(admitted.get_bytes()) : old_entry,
-      [this, requirement,
+  const uint64_t index = replica_.get_group().start_proposal(
+      old_entry.empty() ? to_string_view(commit.get_bytes()) : old_entry,
+      [this, requirement, start_time = get_cached_time(),
        responder = std::move(responder)](const Result<std::string>& result) mutable {
         if (result) {
-          tasks_.spawn(answer_commit(*result, requirement, std::move(responder)));
+          tasks_.spawn(answer_commit(*result, requirement, start_time, std::move(responder)));
         } else {
           responder.send_error(result.error());
         }
       });
+  if (index != 0) {
+    leader_->get_history_guard().publish_commit(index, commit.get_bytes());
+  }
 }
 
-Task<> Shard::answer_commit(std::string result, WitnessRequirement requirement,
+// A replay after a rollback could apply a commit that has been refused here, so a refusal waits for
+// its position.
+Task<> Shard::answer_commit(std::string result, WitnessRequirement requirement, Instant start_time,
                             rpc::Responder responder) {
   if (get_leader_term() == 0) {
     responder.send_error(make_leader_change_error(get_state().shard).error());
     co_return;
   }
-  const Status status = co_await leader_->get_history_guard().wait_until_witnessed(
-      get_state().history.get_position(), requirement);
+  HistoryGuard& guard = leader_->get_history_guard();
+  const uint64_t position = get_state().history.get_position();
+  const Instant apply_time = get_cached_time();
+  const Duration delay = std::clamp(kLateWitnessFactor * (apply_time - start_time),
+                                    kMinWitnessDelay, kMaxWitnessDelay);
+  Task<Status> wait = is_commit_applied(result)
+                          ? guard.wait_until_commits_witnessed(position, requirement, delay)
+                          : guard.wait_until_witnessed(position, requirement);
+  const Status status = co_await wait;
+  kWitnessStage.add(get_cached_time() - apply_time);
   const Result<ByteSpan> body = status ? get_result_body(result) : std::unexpected(status.error());
   body ? responder.send_response({.body = *body}) : responder.send_error(body.error());
 }
@@ -367,7 +407,7 @@ Task<Status> Shard::wait_until_map_witnessed(MapId map) {
       const uint64_t position = requirement == WitnessRequirement::kEnough
                                     ? state->data_commit_position
                                     : state->commit_position;
-      CO_RETURN_IF_ERROR(co_await leader_->get_history_guard().wait_until_witnessed(
+      CO_RETURN_IF_ERROR(co_await leader_->get_history_guard().wait_until_commits_witnessed(
           get_state().history.get_unwitnessed_position(position), requirement));
     }
   }
@@ -455,6 +495,27 @@ Task<Result<proto::FindGarbageResponse>> Shard::find_garbage(proto::FindGarbageR
   co_return response;
 }
 
+Task<Result<proto::ReportMissingResponse>> Shard::report_missing(
+    proto::ReportMissingRequest request) {
+  proto::ReportMissingResponse response;
+  if (request.has_announcement()) {
+    const proto::IncarnationAnnouncement& announcement = request.announcement();
+    CO_RETURN_IF_ERROR(co_await replica_.get_group().read_barrier());
+    // No fragment precedes the first volume.
+    if (get_state().last_identifier == 0) {
+      response.set_incarnation(announcement.incarnation());
+      co_return response;
+    }
+    CO_RETURN_IF_ERROR(check_serving(/*needs_current_history=*/true));
+    response.set_incarnation(get_admission().record_announcement(announcement));
+    if (response.incarnation() != announcement.incarnation()) {
+      co_return response;
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await replica_.propose(commands::kMarkMissing, request));
+  co_return response;
+}
+
 // Each storage node scans the whole chunk table, and all of them do so after a power loss. One page
 // for each loop iteration keeps their requests from queueing ahead of commits.
 Task<Result<proto::ListReferencesResponse>> Shard::list_references(
@@ -506,12 +567,26 @@ Task<Result<proto::AttachResponse>> Shard::attach_targets(proto::AttachRequest r
   co_return response;
 }
 
-Task<Result<proto::BatchResponse>> Shard::detach_targets(proto::TargetsRequest request) {
-  CO_ASSIGN_OR_RETURN(auto response, co_await replica_.propose(commands::kDetach, request));
+template <typename Request>
+Task<Result<proto::BatchResponse>> Shard::propose_and_drain(
+    commands::Command<Request, proto::BatchResponse> command, Request request) {
+  CO_ASSIGN_OR_RETURN(auto response, co_await replica_.propose(command, request));
   for (const proto::Target& target : request.targets()) {
     CO_RETURN_IF_ERROR(co_await wait_until_drained(from_proto(target)));
   }
   co_return response;
+}
+
+Task<Result<proto::BatchResponse>> Shard::detach_targets(proto::TargetsRequest request) {
+  return propose_and_drain(commands::kDetach, std::move(request));
+}
+
+Task<Result<proto::BatchResponse>> Shard::hand_over(proto::ClientRequest request) {
+  return propose_and_drain(commands::kHandOver, std::move(request));
+}
+
+Task<Result<proto::BatchResponse>> Shard::revoke_client(proto::ClientRequest request) {
+  return propose_and_drain(commands::kRevokeClient, std::move(request));
 }
 
 Task<Result<proto::ShardStatistics>> Shard::get_statistics(

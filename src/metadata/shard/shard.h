@@ -32,6 +32,9 @@ class Shard final : public ShardView {
   // Fails unless this replica leads, and, if `needs_current_history`, is not rolled back.
   Status check_serving(bool needs_current_history);
 
+  // Fails unless this replica serves, and its state has session `id` without a revoked lease.
+  Status check_leases_unrevoked(SessionId id);
+
   // As HistoryGuard::wait_until_change_witnessed(). Its errors leave the outcome unknown.
   Task<Status> wait_until_change_witnessed(WitnessRequirement requirement);
   bool is_change_witnessed(uint64_t position);
@@ -50,12 +53,16 @@ class Shard final : public ShardView {
   Task<Result<proto::FindSourcesResponse>> find_sources(proto::FindSourcesRequest request);
   Task<Result<proto::ChunkList>> find_chunks_without_sources(proto::ChunkList request);
   Task<Result<proto::FindGarbageResponse>> find_garbage(proto::FindGarbageRequest request);
+  FragmentAdmission& get_admission() { return get_leader().value()->get_admission(); }
+  Task<Result<proto::ReportMissingResponse>> report_missing(proto::ReportMissingRequest request);
   Task<Result<proto::ListReferencesResponse>> list_references(proto::ListReferencesRequest request);
   Task<Result<proto::BatchResponse>> create_volumes(proto::CreateVolumesRequest request);
   Task<Result<proto::BatchResponse>> resize_volumes(proto::ResizeVolumesRequest request);
   Task<Result<proto::Empty>> activate_format(proto::ActivateFormatRequest request);
   Task<Result<proto::AttachResponse>> attach_targets(proto::AttachRequest request);
   Task<Result<proto::BatchResponse>> detach_targets(proto::TargetsRequest request);
+  Task<Result<proto::BatchResponse>> hand_over(proto::ClientRequest request);
+  Task<Result<proto::BatchResponse>> revoke_client(proto::ClientRequest request);
   Task<Result<proto::ShardStatistics>> get_statistics(proto::GetShardStatisticsRequest request);
   Task<Result<proto::ListHiddenVersionsResponse>> list_hidden_versions(
       proto::ListHiddenVersionsRequest request);
@@ -89,10 +96,13 @@ class Shard final : public ShardView {
   // Resumes when no revoked lease can serve reads of `target`. Fails with kUnavailable if this
   // replica stops leading first.
   Task<Status> wait_until_drained(AttachmentTarget target);
+  template <typename Request>
+  Task<Result<proto::BatchResponse>> propose_and_drain(
+      commands::Command<Request, proto::BatchResponse> command, Request request);
 
   Task<> commit_after_delay(Buffer request, rpc::Responder responder);
   void propose_commit(const CommitView& commit, rpc::Responder responder);
-  Task<> answer_commit(std::string result, WitnessRequirement requirement,
+  Task<> answer_commit(std::string result, WitnessRequirement requirement, Instant start_time,
                        rpc::Responder responder);
 
   // Waits for the witnesses of the commits to `map`. Its errors leave the outcome unknown.

@@ -105,9 +105,6 @@ Task<Result<proto::CheckHolderResponse>> Shard::check_holder(proto::HolderReques
       if (request.reports_storage_isolation()) {
         expiry = get_time() + kHolderReportLifetime;
       }
-      if (request.reports_absent_writer()) {
-        leader->get_leases().get_absent_writer_expiry(lease) = get_time() + kHolderReportLifetime;
-      }
       response.set_is_storage_isolated(get_time() < expiry);
     }
     if (response.is_serving() || is_state_current) {
@@ -130,12 +127,17 @@ Task<Result<proto::Empty>> Shard::replace_holder(proto::HolderRequest request) {
                       attachment->clients.key.verify_tag(ClientId(request.client())));
   CO_ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
   const LeaseId lease{AttachmentId(request.sender().attachment()), attachment->epoch};
-  // A move closes the writer's connection, and the writer may be unable to reconnect.
-  const bool may_serve_writer = get_time() >= leader->get_leases().get_isolation_expiry(lease) &&
-                                get_time() >= leader->get_leases().get_absent_writer_expiry(lease);
-  if (attachment->clients.writer.value_or(client) != client &&
-      (may_serve_writer || is_client_displaced(attachment->clients.displaced, client))) {
-    co_return make_error(ErrorCode::kConflict, "client {} is not the writer of {}", client,
+  const AttachmentClients& clients = attachment->clients;
+  const Ownership ownership = attachment->get_ownership();
+  const bool is_revoked = !clients.listed.empty() && !clients.listed.contains(client);
+  const bool is_fenced =
+      ownership.fenced.contains({client}) || is_client_displaced(clients.displaced, client);
+  // A move closes the owner's connection, and the owner may be unable to reconnect.
+  const bool may_serve_owner = get_time() >= leader->get_leases().get_isolation_expiry(lease) &&
+                               (ownership.revision == 0 || !ownership.min_takeover_client);
+  if (is_revoked ||
+      (ownership.owner && ownership.owner->client != client && (may_serve_owner || is_fenced))) {
+    co_return make_error(ErrorCode::kConflict, "client {} is not the owner of {}", client,
                          get_state().format_target(attachment->target));
   }
   if (attachment->target.snapshot.empty()) {

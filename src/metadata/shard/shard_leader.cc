@@ -127,7 +127,7 @@ Task<> ShardLeader::log_witnessed_positions() {
   while (true) {
     co_await sleep_for(options_.maintenance_interval);
     proto::ChangeHistoryRequest change;
-    change.set_witnessed_position(history_guard_.get_witnessed_position());
+    change.set_witnessed_position(history_guard_.get_witnessed_commit_position());
     if (state.history.get_unwitnessed_position(state.commit_position) != 0 &&
         change.witnessed_position() > state.history.get_witnessed_position() &&
         history_guard_.check_current()) {

@@ -2,6 +2,7 @@
 
 #include "metadata/shard/deletion_pusher.h"
 #include "metadata/shard/destage_advisor.h"
+#include "metadata/shard/fragment_admission.h"
 #include "metadata/shard/hidden_version_reclaimer.h"
 #include "metadata/shard/lease_tracker.h"
 #include "metadata/shard/range_pager.h"
@@ -19,6 +20,7 @@ class ShardLeader final : private ShardObserver {
 
   uint64_t get_term() const { return term_; }
   HistoryGuard& get_history_guard() { return history_guard_; }
+  FragmentAdmission& get_admission() { return admission_; }
   RangePager& get_range_pager() { return range_pager_; }
   LeaseTracker& get_leases() { return leases_; }
   SourceRetainer& get_sources() { return sources_; }
@@ -54,6 +56,7 @@ class ShardLeader final : private ShardObserver {
   DestageAdvisor destage_advisor_;
   HiddenVersionReclaimer reclaimer_;
   SourceRetainer sources_{replica_, cluster_, options_};
+  FragmentAdmission admission_{replica_, cluster_, term_};
   RangePager range_pager_;
   TaskScope tasks_;
 };

@@ -17,6 +17,7 @@
 #include "metadata/shard/snapshot_list.h"
 #include "metadata/shard/source_table.h"
 #include "protocol/export_name.h"
+#include "protocol/incarnation.h"
 #include "protocol/shard.pb.h"
 #include "protocol/volume.pb.h"
 #include "protocol/write_records.h"
@@ -52,6 +53,22 @@ struct AttachmentTarget {
 };
 
 struct AttachmentState {
+  bool is_exclusive() const { return !is_shared && target.snapshot.empty(); }
+
+  Ownership get_ownership() const {
+    return is_exclusive() && clients.ownership.revision == 0
+               ? Ownership::from_legacy_writer(clients.writer)
+               : clients.ownership;
+  }
+
+  // Returns the client of the owner, unless that is disconnected.
+  std::optional<ClientId> find_active_owner() const {
+    const Ownership& ownership = clients.ownership;
+    return ownership.owner && !ownership.min_takeover_client
+               ? std::optional(ownership.owner->client)
+               : std::nullopt;
+  }
+
   AttachmentTarget target;
   std::string gateway;
   std::string secret;
@@ -117,7 +134,8 @@ struct ShardTables {
   std::set<VolumeId> pin_tombstones;
   SourceTable sources;
   std::set<NodeId> retired_nodes;
-  std::map<uint64_t, uint64_t> schedule_runs;  // The newest run of each snapshot schedule.
+  HashMap<NodeId, Incarnation> node_incarnations;  // Only FragmentAdmission reads them.
+  std::map<uint64_t, uint64_t> schedule_runs;      // The newest run of each snapshot schedule.
   std::deque<std::shared_ptr<const CachedResponse>> responses;  // Oldest first.
   uint64_t evicted_request_index = 0;  // The highest among the evicted responses.
 };
@@ -150,6 +168,11 @@ struct ShardState : ShardTables {
   std::set<MapId> unused_maps;  // Too large to drop in one command.
   std::set<std::pair<SessionId, AttachmentId>> current_leases;
   std::multiset<AttachmentTarget> draining_targets;  // One for each unexpired revoked lease.
+
+  // Whether commits may yet be replayed from the witnesses. No map may lose its holder until then.
+  bool may_lack_commits() const {
+    return format_version >= kFormatVersion4 && history.needs_confirmation();
+  }
 
   // Whether `fragment` may be deleted. Once true, it stays true.
   bool is_garbage(const FragmentId& fragment) const;

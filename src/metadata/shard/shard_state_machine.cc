@@ -1,10 +1,12 @@
 #include "metadata/shard/shard_state_machine.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/protobuf.h"
 #include "base/scope_exit.h"
 #include "metadata/shard/checkpoint.h"
+#include "metadata/shard/invariants.h"
 #include "metadata/shard/response_cache.h"
 #include "protocol/request_id.h"
 
@@ -12,6 +14,11 @@ namespace caldera {
 namespace {
 
 constexpr size_t kCommandHeaderSize = 2;
+
+// A state with more maps and objects is checked after proportionally more commands.
+constexpr uint64_t kCheckedItemsPerCommand = 64;
+
+std::atomic<bool> checks_invariants = false;
 
 constexpr uint8_t kWrapperType = commands::kExpireLeases.type;
 
@@ -94,11 +101,27 @@ void ShardStateMachine::add_handler(commands::Command<Request, Response> command
   };
 }
 
+void ShardStateMachine::enable_invariant_checks() { checks_invariants = true; }
+
+void ShardStateMachine::assert_invariants_if_due() {
+  if (!checks_invariants) {
+    return;
+  }
+  const uint64_t item_count =
+      state_.maps.size() + state_.tail_entry_count + state_.references.get_chunk_count();
+  if (++unchecked_command_count_ * kCheckedItemsPerCommand >= item_count) {
+    unchecked_command_count_ = 0;
+    if (const Status status = check_invariants(state_); !status) {
+      fail_assertion(status.error().message.c_str(), std::source_location::current());
+    }
+  }
+}
+
 std::string ShardStateMachine::apply(uint64_t index, std::string_view command) {
   // A replica stops before it stores a command of a newer release.
   CALDERA_ASSERT(get_command_version(command) <= kNewestFormatVersion);
+  const ScopeExit check_state([this] { assert_invariants_if_due(); });
   state_.applied_index = index;
-  state_.apply_time = std::exchange(arrival_time_, Instant::max());
   if (state_.format_version < kFormatVersion2 && is_proposed_while_halted(command[1])) {
     state_.history.skip_index(index);
   } else {
@@ -124,7 +147,7 @@ std::string ShardStateMachine::call_handler(std::string_view command) {
 }
 
 std::string ShardStateMachine::apply_commit(std::string_view command) {
-  state_.apply_time = std::min(state_.apply_time, read_clock_());
+  state_.apply_time = read_clock_();
   std::string result(1, '\0');
   const Result<CommitView> commit = CommitView::parse(to_bytes(command));
   const Status status =

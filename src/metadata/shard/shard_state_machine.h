@@ -16,6 +16,10 @@ class ShardStateMachine final : public raft::StateMachine {
 
   explicit ShardStateMachine(ShardId shard, TimeSource read_clock = [] { return Instant(); });
 
+  // Makes every machine of this process abort if a command violates check_invariants(). It is for
+  // the simulation: in production, each check of a large state would stall the commits.
+  static void enable_invariant_checks();
+
   const ShardState& get_state() const { return state_; }
 
   // Returns an upper bound for the time of the last applied commit to `map`.
@@ -27,7 +31,6 @@ class ShardStateMachine final : public raft::StateMachine {
   void set_observer(ShardObserver* observer) { state_.observer = observer; }
 
   std::string apply(uint64_t index, std::string_view command) override;
-  void record_arrival_time(Instant time) override { arrival_time_ = time; }
   std::unique_ptr<raft::Checkpoint> capture_checkpoint() override;
   std::unique_ptr<raft::CheckpointRestorer> begin_restore() override;
   FormatVersion get_format_version() const override { return state_.format_version; }
@@ -48,14 +51,15 @@ class ShardStateMachine final : public raft::StateMachine {
 
   template <typename Request, typename Response>
   void add_handler(commands::Command<Request, Response> command);
+  void assert_invariants_if_due();
   std::string call_handler(std::string_view command);
   std::string apply_commit(std::string_view command);
 
   ShardState state_;
   TimeSource read_clock_;
   Instant restore_time_ = read_clock_();
-  Instant arrival_time_ = Instant::max();  // Of the next command.
-  std::array<Handler, 256> handlers_;      // By command type.
+  uint64_t unchecked_command_count_ = 0;
+  std::array<Handler, 256> handlers_;  // By command type.
 };
 
 // Returns the log entry that applies the command `type` to `request`.

@@ -106,6 +106,21 @@ proto::ShardStatistics::Parents list_parents(const ShardState& state) {
   return parents;
 }
 
+// Returns a lower bound for the dead blocks in the ranges of `map` that no compaction has counted.
+// A map with one version has at most one live block for each address.
+uint64_t count_surplus_blocks(const MapState& map) {
+  if (!map.retained_versions.empty()) {
+    return 0;
+  }
+  uint64_t live_count = 0;
+  uint64_t written_count = 0;  // It keeps the pages of runs out of the result.
+  for (const auto& [index, range] : map.ranges) {
+    live_count += range->chunks.get_live_block_count();
+    written_count += range->get_overwrite_counts().written_block_count;
+  }
+  return std::min(subtract_saturating(live_count, map.block_count), written_count);
+}
+
 }  // namespace
 
 Task<proto::ShardStatistics> collect_statistics(const ShardState& state, ClusterClient& cluster,
@@ -155,6 +170,11 @@ Task<proto::ShardStatistics> collect_statistics(const ShardState& state, Cluster
   while ((cursor = scan_tables(state, *cursor, page_size, add_table))) {
     co_await yield_to_loop();
   }
+  uint64_t dead_bytes = statistics.dead_bytes();
+  for (const auto& [id, map] : state.maps) {
+    dead_bytes += count_surplus_blocks(*map) * kBlockSize;
+  }
+  statistics.set_dead_bytes(std::min(dead_bytes, statistics.stored_bytes()));
   co_return statistics;
 }
 

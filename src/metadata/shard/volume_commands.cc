@@ -117,6 +117,9 @@ Status resize_volume(ShardState& state, const proto::ResizeVolumesRequest::Item&
     return make_error(ErrorCode::kInvalidArgument, "cannot shrink volume '{}' from {} to {} bytes",
                       volume->name, volume->size_bytes, item.size_bytes());
   }
+  if (item.size_bytes() > volume->size_bytes && state.format_version >= kFormatVersion4) {
+    revoke_volume_lease(state, *volume);  // Its holder then learns the size, for mapped devices.
+  }
   modify_map(state, volume->map).block_count = divide_round_up(item.size_bytes(), kBlockSize);
   state.volumes.get_mutable(id).size_bytes = item.size_bytes();
   return {};
@@ -156,6 +159,9 @@ Status rollback_volume(ShardState& state, const proto::Target& target) {
   ASSIGN_OR_RETURN(const SnapshotState* const snapshot, state.get_snapshot(target));
   RETURN_IF_ERROR(state.check_detached(state.volumes.get(id).attachment));
   RETURN_IF_ERROR(check_no_later_attach(state, {.volume = id}));
+  if (const VolumeState& volume = state.volumes.get(id); state.format_version >= kFormatVersion4) {
+    RETURN_IF_ERROR(check_unprotected(volume.name, volume.is_protected));
+  }
   const MapReference parent{state.shard, snapshot->map, snapshot->version};
   const uint64_t size_bytes = snapshot->size_bytes;
   state.volumes.get_mutable(id).size_bytes = size_bytes;

@@ -8,6 +8,23 @@
 namespace caldera::queries {
 namespace {
 
+void describe_clients(const AttachmentState& attachment,
+                      google::protobuf::RepeatedPtrField<proto::ClientInfo>& output) {
+  const Ownership ownership = attachment.get_ownership();
+  for (const auto& [id, client] : attachment.clients.listed) {
+    proto::ClientInfo& info = *output.Add();
+    const auto fenced = ownership.fenced.lower_bound({id});
+    info.set_client(id.value);
+    info.set_host(client.host);
+    info.set_is_read_only(client.is_read_only);
+    info.set_is_owner(ownership.owner && ownership.owner->client == id);
+    info.set_is_disconnected(info.is_owner() && ownership.min_takeover_client);
+    info.set_is_waiting(std::ranges::count(ownership.waiters, id, &ClientInstance::client) != 0);
+    info.set_is_fenced((fenced != ownership.fenced.end() && fenced->client == id) ||
+                       is_client_displaced(attachment.clients.displaced, id));
+  }
+}
+
 proto::VolumeInfo describe_volume(const ShardState& state, VolumeId id, const VolumeState& volume) {
   proto::VolumeInfo info;
   info.set_volume(id.value);
@@ -16,6 +33,7 @@ proto::VolumeInfo describe_volume(const ShardState& state, VolumeId id, const Vo
   if (const AttachmentState* const attachment = state.attachments.find(volume.attachment)) {
     info.set_gateway(attachment->gateway);
     info.set_is_shared(attachment->is_shared);
+    describe_clients(*attachment, *info.mutable_clients());
     if (attachment->is_held) {
       info.set_holder(state.sessions.get(attachment->session).owner);
     }
@@ -48,6 +66,7 @@ proto::SnapshotInfo describe_snapshot(const ShardState& state, VolumeId volume,
   info.set_size_bytes(snapshot.size_bytes);
   if (const AttachmentState* const attachment = state.attachments.find(snapshot.attachment)) {
     info.set_gateway(attachment->gateway);
+    describe_clients(*attachment, *info.mutable_clients());
   }
   *info.mutable_reference() = to_proto(MapReference{state.shard, snapshot.map, snapshot.version});
   return info;
@@ -85,8 +104,8 @@ Result<proto::ListVolumesResponse> list_volumes(const ShardState& state,
                                                 size_t page_size) {
   proto::ListVolumesResponse response;
   const auto add_volume = [&](VolumeId id, const VolumeState& volume) {
-    *response.add_volumes() = describe_volume(state, id, volume);
-    return 1;
+    const proto::VolumeInfo& info = *response.add_volumes() = describe_volume(state, id, volume);
+    return std::max(1, info.clients_size());
   };
   response.set_next_start_after(
       visit_page(state.volumes, VolumeId(request.start_after()), page_size, add_volume));

@@ -56,7 +56,10 @@ Result<std::shared_ptr<DiskFile>> DiskFile::open_locked(const std::filesystem::p
   const auto open_and_lock = [&] {
     descriptor = FileDescriptor();  // It may be an exclusive open of a device.
     descriptor = FileDescriptor(::open(path.c_str(), O_RDWR | O_DIRECT | O_CLOEXEC | flags, 0600));
-    return descriptor.is_open() && ::flock(descriptor.get_value(), LOCK_EX | LOCK_NB) == 0;
+    struct stat status{};
+    // O_EXCL locks a block device. udev ignores the events of one that has a flock().
+    return descriptor.is_open() && ::fstat(descriptor.get_value(), &status) == 0 &&
+           (S_ISBLK(status.st_mode) || ::flock(descriptor.get_value(), LOCK_EX | LOCK_NB) == 0);
   };
   if (!acquire_when_released(open_and_lock)) {
     if (errno == EBUSY || errno == EWOULDBLOCK) {

@@ -18,12 +18,22 @@ namespace {
 constexpr unsigned kSubmissionQueueSize = 64;
 constexpr unsigned kCompletionQueueSize = 128;
 
+// liburing 2.3 lacks IORING_FEAT_NO_IOWAIT and IORING_ENTER_NO_IOWAIT.
+constexpr unsigned kNoIowaitFeature = 1U << 17;
+constexpr unsigned kNoIowaitFlag = 1U << 7;
+
+constexpr Duration kUtilizationTimeConstant = 20ms;
+
 const Counter kLoopIterations("loop_iterations");
 
 // Other failures of io_uring_enter() are programming errors.
 void check_enter_result(int result) {
   CALDERA_ASSERT(result >= 0 || result == -ETIME || result == -EINTR || result == -EAGAIN ||
                  result == -EBUSY);
+}
+
+__kernel_timespec to_kernel_timespec(Duration duration) {
+  return {.tv_sec = duration / 1s, .tv_nsec = (duration % 1s).count()};
 }
 
 }  // namespace
@@ -109,18 +119,46 @@ void Ring::submit_entries() {
 void Ring::poll(std::optional<Duration> timeout, unsigned completion_count) {
   completion_count = std::min(completion_count, kCompletionQueueSize);
   kLoopIterations.add();
+  ++poll_count_;
+  if (worker_pool_ != nullptr) {
+    update_utilization();
+  }
   if (!completions_.empty() || (timeout && *timeout <= Duration::zero())) {
     check_enter_result(io_uring_submit_and_get_events(&ring_));
+  } else if (is_iowait_disabled_) {
+    check_enter_result(wait_without_iowait(timeout, completion_count));
   } else if (timeout) {
-    __kernel_timespec limit{.tv_sec = *timeout / 1s, .tv_nsec = (*timeout % 1s).count()};
+    __kernel_timespec limit = to_kernel_timespec(*timeout);
     io_uring_cqe* first = nullptr;
     check_enter_result(
         io_uring_submit_and_wait_timeout(&ring_, &first, completion_count, &limit, nullptr));
   } else {
     check_enter_result(io_uring_submit_and_wait(&ring_, completion_count));
   }
+  if (worker_pool_ != nullptr) {
+    poll_end_time_ = std::chrono::steady_clock::now();
+  }
   collect_completions();
   dispatch_completions();
+}
+
+// Adds the last wait and the work after it to an exponential moving average.
+void Ring::update_utilization() {
+  const auto now = std::chrono::steady_clock::now();
+  const Duration cycle_duration = now - std::exchange(poll_start_time_, now);
+  utilization_ = (utilization_ * kUtilizationTimeConstant + (now - poll_end_time_)) /
+                 (kUtilizationTimeConstant + cycle_duration);
+}
+
+void Ring::disable_iowait() { is_iowait_disabled_ = (ring_.features & kNoIowaitFeature) != 0; }
+
+int Ring::wait_without_iowait(std::optional<Duration> timeout, unsigned completion_count) {
+  submit_entries();
+  const __kernel_timespec limit = to_kernel_timespec(timeout.value_or(Duration()));
+  io_uring_getevents_arg argument{.ts = timeout ? reinterpret_cast<uintptr_t>(&limit) : 0};
+  return io_uring_enter2(ring_.ring_fd, 0, completion_count,
+                         IORING_ENTER_GETEVENTS | IORING_ENTER_EXT_ARG | kNoIowaitFlag,
+                         reinterpret_cast<sigset_t*>(&argument), sizeof(argument));
 }
 
 void Ring::collect_completions() {

@@ -2,6 +2,7 @@
 
 #include <liburing.h>
 
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -12,6 +13,8 @@
 #include "runtime/task.h"
 
 namespace caldera::uring {
+
+class WorkerPool;
 
 // The io_uring instance of one thread.
 class Ring {
@@ -60,6 +63,18 @@ class Ring {
   // handlers.
   void poll(std::optional<Duration> timeout, unsigned completion_count = 1);
 
+  // Makes the kernel count the waits of poll() as idle time, from Linux 6.15. A poll that has new
+  // entries then takes a second system call.
+  void disable_iowait();
+
+  // Called by that pool. The streams of this ring use it.
+  void set_worker_pool(WorkerPool* pool) { worker_pool_ = pool; }
+  WorkerPool* get_worker_pool() const { return worker_pool_; }
+
+  // The thread's recent share of wall time outside poll(). It is 0 without a worker pool.
+  double get_utilization() const { return utilization_; }
+  uint64_t get_poll_count() const { return poll_count_; }
+
  private:
   struct Completion {
     Operation* operation;
@@ -69,13 +84,23 @@ class Ring {
 
   explicit Ring(const io_uring& ring) : ring_(ring) {}
 
+  void update_utilization();
+  int wait_without_iowait(std::optional<Duration> timeout, unsigned completion_count);
+
   // Moves the completions out of the kernel's queue, so that it rarely overflows.
   void collect_completions();
   void dispatch_completions();
 
   io_uring ring_;
   size_t in_flight_count_ = 0;
+  bool is_iowait_disabled_ = false;
   std::vector<Completion> completions_;
+
+  WorkerPool* worker_pool_ = nullptr;
+  uint64_t poll_count_ = 0;
+  double utilization_ = 0;
+  std::chrono::steady_clock::time_point poll_start_time_ = std::chrono::steady_clock::now();
+  std::chrono::steady_clock::time_point poll_end_time_ = poll_start_time_;
 };
 
 }  // namespace caldera::uring

@@ -4,9 +4,11 @@
 
 #include "base/file_descriptor.h"
 #include "runtime/resolving_network.h"
+#include "runtime/uring/input_poller.h"
 #include "runtime/uring/resolver.h"
 #include "runtime/uring/ring.h"
 #include "runtime/uring/socket_address.h"
+#include "runtime/uring/worker_pool.h"
 
 namespace caldera::uring {
 
@@ -29,12 +31,24 @@ class SocketNetwork final : public ResolvingNetwork {
 
   Ring& get_ring() const { return ring_; }
 
+  // The result serves the streams that this network later takes over from other threads.
+  InputPoller& create_input_poller() { return input_poller_.emplace(ring_); }
+  InputPoller* get_input_poller() { return input_poller_ ? &*input_poller_ : nullptr; }
+
+  // The streams of this network then send on that pool while their thread is nearly saturated.
+  void create_worker_pool(size_t thread_count,
+                          double min_utilization = WorkerPool::kDefaultMinUtilization) {
+    worker_pool_.emplace(ring_, thread_count, min_utilization);
+  }
+
  private:
   Task<Result<FileDescriptor>> connect_socket(SocketAddress target);
 
   Ring& ring_;
   std::optional<SocketAddress> source_;
   Resolver resolver_;
+  std::optional<InputPoller> input_poller_;
+  std::optional<WorkerPool> worker_pool_;
 };
 
 }  // namespace caldera::uring

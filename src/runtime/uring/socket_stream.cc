@@ -6,7 +6,6 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
-#include <sys/stat.h>
 
 #include <boost/container/static_vector.hpp>
 #include <system_error>
@@ -15,6 +14,7 @@
 #include "base/units.h"
 #include "runtime/uring/io_vector.h"
 #include "runtime/uring/socket_network.h"
+#include "runtime/uring/worker_pool.h"
 #include "runtime/wait.h"
 
 namespace caldera::uring {
@@ -23,22 +23,36 @@ namespace {
 // After this many bytes a reader must wait, so that one fast sender cannot occupy the loop.
 constexpr size_t kMaxBytesPerWait = 512 * kKiB;
 
+constexpr size_t kMaxOffloadedSize = kMiB;
+
 const Counter kBytesSent("network_bytes_sent");
 const Counter kBytesReceived("network_bytes_received");
 
+// The Error::detail of a failure that no packet of the peer's host has caused.
+constexpr const char* kPeerUnreachable = "unreachable";
+
 Error make_socket_error(int error_number) {
-  return {ErrorCode::kUnavailable, std::generic_category().message(error_number)};
+  return {ErrorCode::kUnavailable, std::generic_category().message(error_number),
+          error_number == ECONNRESET || error_number == EPIPE ? "" : kPeerUnreachable};
+}
+
+constexpr int kSendFlags = MSG_NOSIGNAL | MSG_DONTWAIT;
+
+// These return a byte count or a negative error number.
+ssize_t send_bytes(int socket, ByteSpan bytes) {
+  const ssize_t result = ::send(socket, bytes.data(), bytes.size(), kSendFlags);
+  return result < 0 ? -errno : result;
 }
 
 ssize_t send_buffers(int socket, std::span<const Buffer> buffers) {
-  constexpr int kFlags = MSG_NOSIGNAL | MSG_DONTWAIT;
   if (buffers.size() == 1) {
-    return ::send(socket, buffers[0].data(), buffers[0].size(), kFlags);
+    return send_bytes(socket, buffers[0].get_bytes());
   }
   boost::container::static_vector<iovec, IOV_MAX> vectors;
   fill_io_vectors(buffers, vectors);
   const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-  return ::sendmsg(socket, &message, kFlags);
+  const ssize_t result = ::sendmsg(socket, &message, kSendFlags);
+  return result < 0 ? -errno : result;
 }
 
 }  // namespace
@@ -62,17 +76,63 @@ struct SocketStream::Polls {
   }};
 };
 
-SocketStream::SocketStream(Ring& ring, FileDescriptor socket, std::string peer_name)
+// The worker only reads the bytes of `input_`, whose Buffers stay with the stream's thread.
+class SocketStream::SendJob final : public WorkerPool::Job {
+ public:
+  SendJob(std::shared_ptr<Polls> polls, BufferChain input, Encoder encode)
+      : polls_(std::move(polls)), input_(std::move(input)), encode_(std::move(encode)) {}
+
+  void execute() override {
+    const int socket = polls_->socket.get_value();
+    if (!encode_) {
+      result_ = send_buffers(socket, to_span(input_));
+      return;
+    }
+    thread_local std::string output;
+    output.clear();
+    result_ = encode_(to_span(input_), output) ? send_bytes(socket, to_bytes(output)) : -EPROTO;
+    unsent_output_ = output.substr(std::max<ssize_t>(result_, 0));
+  }
+
+  void finish() override {
+    if (!encode_) {
+      remove_transferred_bytes(input_, std::max<ssize_t>(result_, 0));
+    } else {
+      input_.clear();
+      if (!unsent_output_.empty()) {
+        input_.push_back(Buffer::copy_from(to_bytes(unsent_output_)));
+      }
+    }
+    if (polls_->stream != nullptr) {
+      polls_->stream->finish_offloaded_send(std::move(input_), result_);
+    }
+  }
+
+ private:
+  std::shared_ptr<Polls> polls_;
+  BufferChain input_;
+  Encoder encode_;
+  std::string unsent_output_;
+  ssize_t result_ = 0;
+};
+
+SocketStream::SocketStream(Ring& ring, FileDescriptor socket, std::string peer_name,
+                           InputPoller* input_poller)
     : ring_(ring),
+      input_poller_(input_poller),
       polls_(std::make_shared<Polls>(*this, std::move(socket))),
       peer_name_(std::move(peer_name)) {
-  start_input_poll();
+  if (input_poller_ == nullptr) {
+    start_input_poll();
+  } else if (const int error_number = input_poller_->add_socket(get_descriptor(), input_handler_)) {
+    end_input(make_socket_error(error_number));
+  }
 }
 
 // Sends what the socket accepts without waiting, and discards the rest.
 SocketStream::~SocketStream() {
-  flush();
   polls_->stream = nullptr;
+  flush();
   ring_.cancel_operation(polls_->output);
   end_input(make_socket_error(ECANCELED));
 }
@@ -93,7 +153,7 @@ void SocketStream::handle_input_poll(int result) {
   is_readable_ = true;
   has_hangup_ = has_hangup_ || (result & (POLLRDHUP | POLLHUP | POLLERR)) != 0;
   became_readable_.notify_all();
-  if (!polls_->input.is_in_flight() && !input_error_) {
+  if (input_poller_ == nullptr && !polls_->input.is_in_flight() && !input_error_) {
     start_input_poll();  // The kernel ends a multishot poll when the completion queue overflows.
   }
 }
@@ -102,6 +162,9 @@ void SocketStream::end_input(Error error) {
   if (!input_error_) {
     input_error_ = std::move(error);
     ring_.cancel_operation(polls_->input);
+    if (input_poller_ != nullptr) {
+      input_poller_->remove_socket(get_descriptor());
+    }
     became_readable_.notify_all();
   }
 }
@@ -139,22 +202,79 @@ Result<size_t> SocketStream::receive_bytes(MutableByteSpan destination) {
 }
 
 void SocketStream::send_output() {
-  if (polls_->output.is_in_flight()) {
+  if (polls_->output.is_in_flight() || has_offloaded_output()) {
+    return;
+  }
+  OutputQueue& output = get_output();
+  if (!is_next_send_inline_ && should_offload(output.get_size())) {
+    offload_output(output);
     return;
   }
   ring_.submit_entries();  // Disk requests start first, so that they overlap with the send.
-  OutputQueue& output = get_output();
   const ssize_t result =
       has_output_failed_ ? 0 : send_buffers(get_descriptor(), output.get_buffers());
-  if (result < 0 && errno != EAGAIN) {
-    has_output_failed_ = true;
-    end_input(make_socket_error(errno));
+  output.remove_prefix(std::max<ssize_t>(result, 0));
+  record_send_result(result);
+  start_output_poll();
+}
+
+bool SocketStream::should_offload(size_t byte_count) {
+  WorkerPool* const pool = ring_.get_worker_pool();
+  return pool != nullptr && !has_output_failed_ && polls_->stream != nullptr &&
+         pool->should_offload(byte_count);
+}
+
+void SocketStream::offload_output(OutputQueue& input, Encoder encode) {
+  CALDERA_ASSERT(!has_offloaded_output() && input.get_size() > 0 &&
+                 (&input == &get_output() || get_queued_bytes() == 0));
+  BufferChain prefix;
+  for (const Buffer& buffer : input.get_buffers()) {
+    if (offloaded_size_ == kMaxOffloadedSize) {
+      break;
+    }
+    prefix.push_back(
+        buffer.get_slice(0, std::min(buffer.size(), kMaxOffloadedSize - offloaded_size_)));
+    offloaded_size_ += prefix.back().size();
   }
-  const size_t byte_count = std::max<ssize_t>(result, 0);
-  kBytesSent.add(byte_count);
-  output.remove_prefix(has_output_failed_ ? output.get_size() : byte_count);
+  input.remove_prefix(offloaded_size_);
+  ring_.get_worker_pool()->submit_job(
+      std::make_unique<SendJob>(polls_, std::move(prefix), std::move(encode)), offloaded_size_);
+}
+
+void SocketStream::finish_offloaded_send(BufferChain unsent, ssize_t result) {
+  offloaded_size_ = 0;
+  OutputQueue& output = get_output();
+  const bool is_partial = !unsent.empty();
+  if (is_partial) {
+    unsent.insert(unsent.end(), output.get_buffers().begin(), output.get_buffers().end());
+    output.remove_prefix(output.get_size());
+    for (Buffer& buffer : unsent) {
+      output.append_buffer(std::move(buffer));
+    }
+  }
+  record_send_result(result);
+  if (is_partial) {
+    start_output_poll();
+  } else if (output.get_size() > 0) {
+    request_flush();
+  }
+}
+
+// `result` is a byte count or a negative error number.
+void SocketStream::record_send_result(ssize_t result) {
+  if (result < 0 && result != -EAGAIN) {
+    has_output_failed_ = true;
+    end_input(make_socket_error(static_cast<int>(-result)));
+  }
+  kBytesSent.add(std::max<ssize_t>(result, 0));
+  if (has_output_failed_) {
+    get_output().remove_prefix(get_output().get_size());
+  }
   sent_.notify_all();
-  if (output.get_size() > 0) {
+}
+
+void SocketStream::start_output_poll() {
+  if (get_output().get_size() > 0) {
     io_uring_sqe* entry = ring_.allocate_entry();
     io_uring_prep_poll_add(entry, get_descriptor(), POLLOUT);
     ring_.start_operation(entry, polls_->output, polls_);
@@ -174,25 +294,16 @@ bool SocketStream::is_output_acknowledged() const {
           domain == AF_UNIX);
 }
 
+bool SocketStream::is_closed_by_peer() const {
+  return input_error_ ? input_error_->detail != kPeerUnreachable : Stream::is_closed_by_peer();
+}
+
 Stream::PeerState SocketStream::get_peer_state() const {
   pollfd request{.fd = get_descriptor(), .events = POLLRDHUP};
   if (::poll(&request, 1, 0) <= 0) {
     return PeerState::kOpen;
   }
   return request.revents == POLLRDHUP ? PeerState::kOutputEnded : PeerState::kClosed;
-}
-
-pid_t SocketStream::get_peer_process_id() const {
-  ucred credentials{};
-  socklen_t size = sizeof(credentials);
-  ::getsockopt(get_descriptor(), SOL_SOCKET, SO_PEERCRED, &credentials, &size);
-  return credentials.pid;
-}
-
-ino_t SocketStream::get_inode_number() const {
-  struct stat status{};
-  ::fstat(get_descriptor(), &status);
-  return status.st_ino;
 }
 
 uint32_t SocketStream::count_lost_packets() const {
@@ -226,8 +337,9 @@ Task<Result<DetachedStream>> SocketStream::detach_connection() {
   end_input(make_socket_error(ECANCELED));
   co_return [socket = std::move(polls_->socket),
              peer_name = peer_name_](Network& network) mutable -> std::unique_ptr<Stream> {
-    return std::make_unique<SocketStream>(dynamic_cast<SocketNetwork&>(network).get_ring(),
-                                          std::move(socket), std::move(peer_name));
+    auto& target = dynamic_cast<SocketNetwork&>(network);
+    return std::make_unique<SocketStream>(target.get_ring(), std::move(socket),
+                                          std::move(peer_name), target.get_input_poller());
   };
 }
 

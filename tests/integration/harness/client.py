@@ -55,6 +55,11 @@ class Client:
             self.handle.poll(100)
         return True
 
+    def disconnect(self) -> None:
+        """Sends NBD_CMD_DISC, which releases the ownership, and waits for the server's close."""
+        self.handle.aio_disconnect(0)
+        assert self.poll_until(self.handle.aio_is_closed), "the disconnect timed out"
+
     def poll_reply(self, cookie: int, timeout_seconds: float) -> bool:
         """Returns whether the request `cookie` succeeded within `timeout_seconds`."""
         return self.poll_until(lambda: self.handle.aio_command_completed(cookie), timeout_seconds)

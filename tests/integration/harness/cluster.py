@@ -132,6 +132,10 @@ class Cluster:
         noun = "snapshot" if "@" in name else "volume"
         return self.run(noun, "attach", name, *options).stdout.strip()
 
+    def get_clients(self, name: str) -> dict[int, dict[str, Any]]:
+        """Returns the clients of a volume, by number."""
+        return {info["client"]: info for info in self.run_json("volume", "info", name)["clients"]}
+
     def create_attached_volume(self, name: str, size: int | str, *attach_options: str) -> str:
         self.run("volume", "create", name, "--size", size)
         return self.attach(name, *attach_options)

@@ -6,6 +6,7 @@ import os
 import shutil
 import subprocess
 import tempfile
+import uuid
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -25,6 +26,8 @@ def run_libvirt_daemon(directory: Path) -> Iterator[str]:
     (directory / ".config/libvirt").mkdir(parents=True)
     (directory / ".config/libvirt").chmod(0o777)
     (directory / ".config/libvirt/qemu.conf").write_text('stdio_handler = "file"\n')
+    # libvirt refuses a migration between daemons with one UUID.
+    (directory / ".config/libvirt/libvirtd.conf").write_text(f'host_uuid = "{uuid.uuid4()}"\n')
     environment = {"PATH": os.environ["PATH"], "HOME": directory, "XDG_RUNTIME_DIR": directory}
     socket_path = directory / "libvirt/libvirt-sock"
     with subprocess.Popen(["/usr/sbin/libvirtd"], env=environment, cwd=directory, user=DAEMON_USER,

@@ -9,12 +9,20 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, TextIO
+from urllib.parse import urlsplit
 
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 
+def format_direct_drive(uri: str, suffix: str = "") -> str:
+    parts = urlsplit(uri)
+    return (f"-drive if=virtio,driver=nbd,server.type=inet,server.host={parts.hostname},"
+            f"server.port={parts.port},export={parts.path[1:]}{suffix}")
+
+
 class QemuProcess:
-    def __init__(self, directory: Path, monitor: TextIO) -> None:
+    def __init__(self, directory: Path, monitor: TextIO, process: subprocess.Popen) -> None:
+        self.process = process
         self.qmp_path = directory / "qmp"  # A second monitor, for `caldera guest`.
         self.migration_uri = f"unix:{directory}/migration"
         self.monitor = monitor
@@ -66,6 +74,6 @@ def run_qemu(arguments: str) -> Iterator[QemuProcess]:
             try:
                 with listener.accept()[0] as connection:
                     connection.settimeout(TIMEOUT_SECONDS)
-                    yield QemuProcess(Path(name), connection.makefile("rw"))
+                    yield QemuProcess(Path(name), connection.makefile("rw"), process)
             finally:
                 process.kill()

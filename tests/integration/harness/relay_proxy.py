@@ -1,4 +1,4 @@
-"""A TCP proxy between a relay and gateway-0 that delays a claim or the replies."""
+"""A TCP proxy between a relay and gateway-0 that delays an acquisition or the replies."""
 
 import contextlib
 import select
@@ -14,7 +14,7 @@ from harness.load import run_tool
 from harness.waiting import TIMEOUT_SECONDS
 from known_issues.test_guest_failover import make_relay_uri
 
-CLAIM_HEADER = bytes.fromhex("25609513 0000 4343")  # The request magic, the flags and the type.
+ACQUIRE_HEADER = bytes.fromhex("25609513 0000 434a")  # The request magic, the flags and the type.
 
 
 class RelayProxy(socketserver.ThreadingTCPServer):
@@ -24,9 +24,9 @@ class RelayProxy(socketserver.ThreadingTCPServer):
         super().__init__(("127.0.0.1", 0), socketserver.BaseRequestHandler)
         self.gateway_host = gateway_host
         self.connections: list[socket.socket] = []
-        self.has_received_claim = threading.Event()
-        self.forwards_claims, self.forwards_replies = threading.Event(), threading.Event()
-        self.forwards_claims.set()
+        self.has_received_acquisition = threading.Event()
+        self.forwards_acquisitions, self.forwards_replies = threading.Event(), threading.Event()
+        self.forwards_acquisitions.set()
         self.forwards_replies.set()
 
     def add_relay(self, uri: str) -> str:
@@ -55,9 +55,9 @@ class RelayProxy(socketserver.ThreadingTCPServer):
                         continue
                     if not (data := source.recv(1 << 20)):
                         return
-                    if source is request and CLAIM_HEADER in data:
-                        self.has_received_claim.set()
-                        self.forwards_claims.wait(TIMEOUT_SECONDS)
+                    if source is request and ACQUIRE_HEADER in data:
+                        self.has_received_acquisition.set()
+                        self.forwards_acquisitions.wait(TIMEOUT_SECONDS)
                     peers[source].sendall(data)
 
 

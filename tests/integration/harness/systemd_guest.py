@@ -22,27 +22,34 @@ StandardOutput=file:/dev/ttyS0
 """
 
 
+def run_package_installation(root: Path) -> None:
+    """Installs the package that install_package() has built beside `root`."""
+    (package,) = root.parent.glob("caldera_*.deb")
+    run_tool("dpkg", f"--root={root}", f"--log={root.parent}/dpkg.log", "--force-depends",
+             "--force-script-chrootless", "--install", package)
+
+
 def install_package(directory: Path) -> Path:
     """Installs and reinstalls the package in a new root directory, which it returns. Needs root."""
     run_tool(REPOSITORY_DIRECTORY / "scripts/package", BINARY,
-             env=os.environ | {"CALDERA_PACKAGE_DIRECTORY": str(directory)})
+             env=os.environ | {"CALDERA_PACKAGE_DIRECTORY": str(directory),
+                               "DPKG_DEB_COMPRESSOR_TYPE": "none"})
     root = directory / "root"
     for path in ("etc/passwd", "etc/group", "var/lib/dpkg/status"):
         (root / path).parent.mkdir(parents=True, exist_ok=True)
         (root / path).touch()
-    (package,) = directory.glob("caldera_*.deb")
     for _ in ("installation", "upgrade"):
-        run_tool("dpkg", f"--root={root}", f"--log={directory}/dpkg.log", "--force-depends",
-                 "--force-script-chrootless", "--install", package)
+        run_package_installation(root)
     return root
 
 
-def make_bootable(root: Path) -> None:
+def make_bootable(root: Path, extra_program_paths: tuple[str, ...]) -> None:
+    program_paths = [*PROGRAM_PATHS, *extra_program_paths]
     units = root / "etc/systemd/system"
     for name in ("dev", "proc", "sys", "run", "tmp", "root", "var/tmp", "var/log", units):
         (root / name).mkdir(parents=True, exist_ok=True)
-    libraries = re.findall(r"(/\S+) \(0x", run_tool("ldd", BINARY, *PROGRAM_PATHS))
-    for path in {*PROGRAM_PATHS, *libraries, "/etc/os-release"}:
+    libraries = re.findall(r"(/\S+) \(0x", run_tool("ldd", BINARY, *program_paths))
+    for path in {*program_paths, *libraries, "/etc/os-release"}:
         destination = root / path.lstrip("/")
         destination.parent.mkdir(parents=True, exist_ok=True)
         shutil.copy(path, destination)
@@ -55,16 +62,24 @@ def make_bootable(root: Path) -> None:
         "[Manager]\nShowStatus=no\nDefaultStandardOutput=null\n")
 
 
-def run_under_systemd(root: Path, script: str) -> str:
-    """Boots `root`, runs the shell script, and returns its output."""
-    make_bootable(root)
+def make_qemu_command(root: Path, script: str,
+                      extra_program_paths: tuple[str, ...] = ()) -> list[str]:
+    """Returns the command that boots `root` and runs the shell script, with its output in the file
+    `console` beside `root`."""
+    make_bootable(root, extra_program_paths)
     (root / "root/script").write_text(script)
-    disk_path, console_path = root.with_name("disk"), root.with_name("console")
+    disk_path = root.with_name("disk")
     run_tool("mkfs.ext4", "-q", "-d", root, disk_path, "1G")
-    run_tool("qemu-system-x86_64", "-cpu", "max", "-m", 1024, "-nodefaults", "-display", "none",
-             "-no-reboot", "-serial", f"file:{console_path}", "-kernel", find_kernel(),
-             "-drive", f"file={disk_path},format=raw,if=none,id=disk,cache=unsafe",
-             "-device", "nvme,drive=disk,serial=root",
-             "-append", f"{KERNEL_ARGUMENTS} root=/dev/nvme0n1 rootwait rw init={SYSTEMD_PATH} "
-                        "systemd.unit=script.service")
-    return console_path.read_text(errors="replace")
+    return ["qemu-system-x86_64", "-cpu", "max", "-m", "1024", "-nodefaults", "-display", "none",
+            "-no-reboot", "-serial", f"file:{root.with_name('console')}",
+            "-kernel", str(find_kernel()),
+            "-drive", f"file={disk_path},format=raw,if=none,id=disk,cache=unsafe",
+            "-device", "nvme,drive=disk,serial=root",
+            "-append", f"{KERNEL_ARGUMENTS} root=/dev/nvme0n1 rootwait rw init={SYSTEMD_PATH} "
+                       "systemd.unit=script.service"]
+
+
+def run_under_systemd(root: Path, script: str, extra_program_paths: tuple[str, ...] = ()) -> str:
+    """Boots `root`, runs the shell script, and returns its output."""
+    run_tool(*make_qemu_command(root, script, extra_program_paths))
+    return root.with_name("console").read_text(errors="replace")

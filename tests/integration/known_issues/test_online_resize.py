@@ -34,8 +34,8 @@ def resize_guest(cluster, guest):
     return cluster.run("guest", "resize", "--qmp", guest.qmp_path, expected_status=None)
 
 
-@expect_failure("the gateway reports only a relay's guest with a later URI as a destination")
-@pytest.mark.parametrize("is_direct", [True, False], ids=["direct", "same_uri"])
+@pytest.mark.parametrize("is_direct", [False, pytest.param(True, marks=expect_failure(
+    "the gateway cannot distinguish a destination without a relay from a reader"))])
 def test_new_range_is_readable_after_a_migration(cluster, is_direct):
     arguments = cluster.attach("vm", "--format=qemu")
     destination_arguments = (bypass_relay(arguments, cluster.attach("vm")) if is_direct

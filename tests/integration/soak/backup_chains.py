@@ -68,6 +68,7 @@ def main():  # noqa: C901
                         client.discard if kind == "d" else client.write_zeroes
                     )(offset, length)
                     contents[offset:offset + length] = data
+                client.disconnect()
             elif action == "snapshot":
                 cluster.run("snapshot", "create", f"{name}@s{step}")
                 snapshots[f"{name}@s{step}"] = bytes(volumes[name])

@@ -35,7 +35,7 @@ def list_state(cluster):
 
 @pytest.mark.parametrize("new_replica_count", [0, 3, 7])
 def test_both_releases_replay_the_same_state(scratch_directory, new_replica_count):
-    with run_release("0.2.0", scratch_directory) as old:
+    with run_release("0.3.0", scratch_directory) as old:
         new = Cluster(old.directory)
         replicas = old.get_node_names("metadata")
         for name in replicas[:new_replica_count]:
@@ -85,7 +85,7 @@ def test_both_releases_replay_the_same_state(scratch_directory, new_replica_coun
 
 
 def test_backups_across_the_upgrade(scratch_directory, tmp_path):
-    with run_release("0.2.0", scratch_directory) as old:
+    with run_release("0.3.0", scratch_directory) as old:
         new = Cluster(old.directory)
         old.run("volume", "create", "vm", "--size=4M")
         guest = ModelClient(attach_through_relay(old, "vm"))
@@ -125,7 +125,7 @@ def test_backups_across_the_upgrade(scratch_directory, tmp_path):
 
 @pytest.mark.parametrize("is_finalized", [False, True])
 def test_restore_of_an_old_metadata_backup(scratch_directory, tmp_path, is_finalized):
-    with run_release("0.2.0", scratch_directory) as old:
+    with run_release("0.3.0", scratch_directory) as old:
         new = Cluster(old.directory)
         guest = ModelClient(old.create_attached_volume("vm", "4M"))
         guest.fill()
@@ -152,7 +152,7 @@ def test_restore_of_an_old_metadata_backup(scratch_directory, tmp_path, is_final
 
 @pytest.mark.parametrize("roles", [("gateway", "metadata"), ("metadata", "gateway")])
 def test_group_guests_through_upgrade_and_finalization(scratch_directory, roles):
-    with run_release("0.2.0", scratch_directory) as old, run_gateway_group(old):
+    with run_release("0.3.0", scratch_directory) as old, run_gateway_group(old):
         new = Cluster(old.directory)
         guests = {}
         for cluster, options in itertools.product((old, new), ((), ("--shared",))):
@@ -200,7 +200,7 @@ def test_group_guests_through_upgrade_and_finalization(scratch_directory, roles)
 
 @pytest.mark.parametrize("new_indexes", [(0,), (0, 2, 4), (1, 3, 5, 6), (0, 1, 2, 3, 4, 5)])
 def test_add_shards_with_mixed_replicas(scratch_directory, new_indexes):
-    with run_release("0.2.0", scratch_directory) as old:
+    with run_release("0.3.0", scratch_directory) as old:
         new = Cluster(old.directory)
         for index in new_indexes:
             restart_node(new, f"metadata-{index}")
@@ -217,7 +217,7 @@ def test_add_shards_with_mixed_replicas(scratch_directory, new_indexes):
 @pytest.mark.parametrize("seed", range(8))
 def test_faults_with_mixed_nodes(scratch_directory, seed):
     generator = random.Random(seed)
-    with run_release("0.2.0", scratch_directory) as old:
+    with run_release("0.3.0", scratch_directory) as old:
         new = Cluster(old.directory)
         names, replicas = old.get_node_names(), old.get_node_names("metadata")
         guests = []
@@ -257,7 +257,7 @@ def test_faults_with_mixed_nodes(scratch_directory, seed):
 
 
 def test_transfers_that_span_the_upgrade(scratch_directory, tmp_path):
-    with run_release("0.2.0", scratch_directory) as old, contextlib.ExitStack() as stack:
+    with run_release("0.3.0", scratch_directory) as old, contextlib.ExitStack() as stack:
         new = Cluster(old.directory)
         contents = random.randbytes(96 << 20)
         (tmp_path / "image").write_bytes(contents)
@@ -295,8 +295,8 @@ def test_transfers_that_span_the_upgrade(scratch_directory, tmp_path):
         print(list(tmp_path.iterdir()))
 
 
-def test_old_nodes_resume_after_a_recovery_has_finalized(scratch_directory):
-    with run_release("0.2.0", scratch_directory) as old:
+def test_old_nodes_resume_after_a_recovery(scratch_directory):
+    with run_release("0.3.0", scratch_directory) as old:
         new = Cluster(old.directory)
         paused = [f"metadata-{index}" for index in range(4)] + [
             "gateway-0", "worker-0", "storage-13"]

@@ -1,6 +1,6 @@
 """Checks management changes and metadata recoveries against a model. Arguments: SEED SECONDS.
 
-Odd seeds resume reclamation between recoveries. RELEASE=0.2.0 starts with that release, and
+Odd seeds resume reclamation between recoveries. RELEASE=0.3.0 starts with that release, and
 INTERRUPT=1 kills the first attempt of each recovery.
 """
 import contextlib
@@ -134,6 +134,7 @@ def main():  # noqa: C901
                         log_status(cluster)
                         raise AssertionError(f"write {volume_name}: {outcome}")
                     versions[""][first:first + length] = [(tag, ()) for tag in tags]
+                client.disconnect()
             elif action == "snapshot":
                 key = f"s{allocate_id()}"
                 run_command("snapshot", "create", f"{volume_name}@{key}")

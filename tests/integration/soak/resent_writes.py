@@ -1,8 +1,8 @@
 """Checks a relay's resent writes of a shared attachment against an exact model.
 
 Arguments: SEED SECONDS FAULT,... [UPGRADED_NODE_PREFIX,...]. With prefixes, the other nodes run
-release 0.2.0. Faults: reset, kill, terminate, move, destage, storage, all, latekill, latemove,
-pausemetadata, pausestorage.
+release 0.3.0. Faults: reset, kill, terminate, move, destage, storage, all, latekill, latemove,
+pausemetadata, pausestorage, relay.
 """
 import collections
 import contextlib
@@ -25,7 +25,7 @@ from harness.scenarios import SMALL_CLUSTER
 from known_issues.test_guest_failover import create_group, make_relay_uri
 from soak.support import log_message
 
-OLD_BINARY = RELEASE_DIRECTORY / "0.2.0/caldera"
+OLD_BINARY = RELEASE_DIRECTORY / "0.3.0/caldera"
 
 
 class Proxy(socketserver.ThreadingTCPServer):
@@ -195,6 +195,9 @@ def main():  # noqa: C901
             elif fault in ("latemove", "move", "destage"):
                 cluster.run("volume", "move", "vm", "--gateway", other, expected_status=None)
                 holder = other
+            elif fault == "relay":
+                for _ in range(random.randint(1, 2)):
+                    cluster.run("relay", "restart")
             elif fault == "all":
                 cluster.kill_nodes(*nodes)
                 cluster.start_all()

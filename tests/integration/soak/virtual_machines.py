@@ -1,7 +1,7 @@
 """Checks the load of VMs with two disks under overlapping faults.
 
 Arguments: SEED SECONDS [MODE...]. Modes: group, relay, admin (drains, shards, rebalancing), disks,
-crash, calm, fence (takeovers under load), bench (thread migrations), selftest (drops writes, which
+crash, calm, fence (takeovers under load), bench (a background load), selftest (drops writes, which
 the checker must report). It prints a VIOLATION line for each broken promise, and keeps the logs.
 """
 import asyncio
@@ -335,9 +335,7 @@ class Disk:
                 for index in range(first, end):
                     self.cells[index] = tuple(w for w in self.cells[index] if w is not write)
             if not error and write.start_time > self.takeover_times.get(connection.uri, math.inf):
-                report_violation("displaced client wrote", self.name, write)
-            if not error and connection.uri == self.uri != self.previous_uri and self.previous_uri:
-                self.takeover_times.setdefault(self.previous_uri, get_time())
+                report_violation("fenced client wrote", self.name, write)
             if not error or not self.is_shared:
                 write.end_time = get_time()
             if not error:
@@ -640,14 +638,13 @@ class Machine:
                     if is_forced and "group" not in MODES
                     else {}
                 )
-                disk.uri = (
-                    await self.call(
-                        "POST", f"volumes/{disk.name}/attach", force=is_forced, **gateway
-                    )
-                )["uri"]
+                path = f"volumes/{disk.name}"
+                attachment = await self.call("POST", f"{path}/attach", force=is_forced, **gateway)
+                if not is_forced:
+                    await self.call("POST", f"{path}/handover", client=attachment["client"])
+                disk.uri = attachment["uri"]
                 counts[f"takeover forced={is_forced}"] += 1
-                if is_forced:
-                    disk.takeover_times[disk.previous_uri] = get_time()
+                disk.takeover_times[disk.previous_uri] = get_time()
                 clients = asyncio.gather(
                     clients, disk.run_client(True, stopped), disk.run_client(False, stopped)
                 )
@@ -900,12 +897,6 @@ def main():
                         "--read-back",
                     ]
                 ).kill
-            )
-            stack.callback(
-                lambda: log_message(
-                    "RESULT migrations since the last restart",
-                    cluster.get_counter("volume_migrations"),
-                )
             )
         deadline, context = get_time() + int(sys.argv[2]), multiprocessing.get_context("spawn")
         results = context.Queue()

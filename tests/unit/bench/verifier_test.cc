@@ -37,6 +37,14 @@ TEST_F(VerifierTest, UnwrittenDataIsReportedAsUnchecked) {
   EXPECT_EQ(read(Buffer::allocate_zeroed(4096)), false);
 }
 
+TEST_F(VerifierTest, KnowsTheRangesWithAWriteInFlight) {
+  const Write write = begin_write(4096);
+  EXPECT_TRUE(verifier.has_write_in_flight(0, 8192));
+  EXPECT_FALSE(verifier.has_write_in_flight(0, 4096));
+  verifier.end_write(write.state);
+  EXPECT_FALSE(verifier.has_write_in_flight(0, 8192));
+}
+
 TEST_F(VerifierTest, StaleDataIsWrong) {
   const Buffer first = complete_write();
   const Buffer second = complete_write();

@@ -1,7 +1,7 @@
 #include <random>
 
-#include "cli/files.h"
 #include "cli/images/backup_chain.h"
+#include "os/files.h"
 #include "unit/cli/directory_fixture.h"
 
 namespace caldera::cli {

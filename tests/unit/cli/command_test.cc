@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "cli/commands/commands.h"
-#include "cli/files.h"
+#include "os/files.h"
 #include "unit/cli/directory_fixture.h"
 
 namespace caldera::cli {

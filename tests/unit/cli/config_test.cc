@@ -2,7 +2,7 @@
 
 #include "cli/config/node_config.h"
 #include "cli/credential_directory.h"
-#include "cli/files.h"
+#include "os/files.h"
 #include "unit/cli/directory_fixture.h"
 
 namespace caldera::cli {

@@ -1,12 +1,13 @@
 #include <gmock/gmock.h>
 
 #include <boost/algorithm/string/replace.hpp>
+#include <regex>
 
 #include "cli/config/node_config.h"
 #include "cli/credential_directory.h"
 #include "cli/deployment/deployment_directory.h"
 #include "cli/deployment/layout.h"
-#include "cli/files.h"
+#include "os/files.h"
 #include "unit/cli/directory_fixture.h"
 
 namespace caldera::cli {
@@ -58,12 +59,42 @@ TEST_F(DeploymentTest, AcceptsByteOrderMarkCrlfQuotesAndComments) {
   EXPECT_EQ(config.options.metadata_addresses.size(), 7);
 }
 
+TEST_F(DeploymentTest, CountsLinesWithAnyLineEnd) {
+  for (const char* line_end : {"\r", "\r\n"}) {
+    const std::string text = boost::replace_all_copy("# a\n" + make_inventory(), "\n", line_end);
+    EXPECT_EQ(parse_inventory(text).value().nodes.size(), 23);
+    EXPECT_THAT(parse_inventory(text + "x").error().message, HasSubstr("inventory:25: "));
+  }
+}
+
+TEST_F(DeploymentTest, AcceptsHostNamesWithDigits) {
+  for (const char* host :
+       {"1a", "10-0-1-1", "10.0.1.1.example", "node_1.example.", "[::ffff:10.0.0.1]"}) {
+    EXPECT_TRUE(parse_inventory(make_inventory() + fmt::format("x worker {}:1", host))) << host;
+  }
+}
+
 TEST_F(DeploymentTest, ErrorsNameLineKeyAndValue) {
   const std::pair<std::string, std::string> cases[] = {
       {"x storage", "\"x storage\": expected NAME ROLE HOST:PORT"},
       {"x disk a:1", "role = \"disk\""},
       {"x worker a", "address = \"a\""},
       {"x worker ../a:1", "address = \"../a:1\""},
+      {"x worker 10.0.1.300:1", "address = \"10.0.1.300:1\": expected an IPv4 address"},
+      {"x worker 10.0.120:1", "address = \"10.0.120:1\": expected an IPv4 address"},
+      {"x worker 10.0.1.010:1", "address = \"10.0.1.010:1\": expected an IPv4 address"},
+      {"x worker 10.0.1.1O:1", "address = \"10.0.1.1O:1\": expected an IPv4 address"},
+      {"x worker 10.O.1.1:1", "address = \"10.O.1.1:1\": expected an IPv4 address"},
+      {"x worker 0x7f000001:1", "address = \"0x7f000001:1\": expected an IPv4 address"},
+      {"x worker a..b:1", "address = \"a..b:1\": expected an IP address or a DNS name"},
+      {"x worker [fd00:::1]:1", "address = \"[fd00:::1]:1\": expected an IP address"},
+      {"x metadata a:1 api_address=10.0.01.1:2", "api_address = \"10.0.01.1:2\": expected an IPv4"},
+      {"x gateway a:1 nbd_listen_addresses=/s,10.1:2",
+       "nbd_listen_addresses = [ \"/s\", \"10.1:2\" ]: expected an IPv4"},
+      {"x metadata a:1 data_dir=\u201c/d\u201d", "\u201c is a typographic quote"},
+      {"x metadata a:1 data_dir=/d\u00a0rack=r0", "\"\\xa0\" is an invisible character"},
+      {"x metadata a:1 data_dir=~/d", "data_dir = \"~/d\": expected the full path"},
+      {"x storage a:1 device=$DISK", "device = \"$DISK\": expected the full path"},
       {"../x worker a:1", "name = \"../x\""},
       {"admin worker a:1", "name = \"admin\""},
       {"x worker a:1 rack", "setting \"rack\""},
@@ -77,7 +108,7 @@ TEST_F(DeploymentTest, ErrorsNameLineKeyAndValue) {
       {"x gateway 10.0.2.1:1", "address 10.0.2.1:10809 of host 10.0.2.1 is already used at"},
       {"x worker H0.:7400", "address h0:7400 of host h0 is already used at"},
       {"x storage H0.:1 device=d", "disk d of host h0 is already used at"},
-      {"x storage a:1 device=d rack=r0\u00a0", "rack = \"r0\\xa0\": expected printable ASCII"},
+      {"x storage a:1 device=d rack='r0\u00a0'", "rack = \"r0\\xa0\": expected printable ASCII"},
       {"x metadata a:1 host=\u0430", "host = \"\u0430\": expected printable ASCII at byte 1"},
       {"x storage h0:1 device=./d", "disk d of host h0 is already used at"}};
   for (const auto& [line, message] : cases) {
@@ -96,6 +127,9 @@ TEST_F(DeploymentTest, RefusesLayoutsThatBreakAGuarantee) {
       {make_inventory(9) + "x storage [::a]:1 device=d\ny storage [0::A]:2 device=e",
        "10 storage hosts are too few"},
       {make_inventory() + "x storage alias-of-h0:1 rack=r0 device=e", "on the same machine"},
+      {make_inventory() + "x worker LocalHost:1",
+       "inventory:24: LocalHost:1 is a loopback address"},
+      {make_inventory() + "x worker 127.0.0.1:1", "which w at 10.0.2.1:7401 cannot reach"},
       {make_inventory(14, 5, 1), "node count is 1"},
       {make_inventory(14, 5, 5), "m0 shares host h0 with s0: that needs 7 metadata nodes"},
       {replace_all_copy(make_inventory(), "h5:7401", "h0:7402"), "m5 shares host h0 with m0"},
@@ -117,6 +151,8 @@ TEST_F(DeploymentTest, WarnsOfLayoutsWithoutSlack) {
   EXPECT_THAT(describe_layout(make_inventory()), IsEmpty());
   EXPECT_THAT(describe_layout(make_inventory() + "x storage a:1 device=d"),
               ElementsAre(HasSubstr("no rack is set for x:")));
+  EXPECT_THAT(describe_layout(std::regex_replace(make_inventory(), std::regex(" rack=r."), "")),
+              ElementsAre(HasSubstr("no rack is set for any node")));
   EXPECT_THAT(describe_layout(make_inventory(12, 1)),
               ElementsAre(HasSubstr("more than 1 of them"), HasSubstr("fewer than 4 racks")));
 }

@@ -1,4 +1,4 @@
-#include "cli/files.h"
+#include "os/files.h"
 
 #include <gmock/gmock.h>
 #include <sys/syscall.h>

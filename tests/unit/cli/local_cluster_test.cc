@@ -10,8 +10,8 @@
 
 #include "cli/config/node_config.h"
 #include "cli/dev/node_control.h"
-#include "cli/files.h"
-#include "cli/pid_file.h"
+#include "os/files.h"
+#include "os/pid_file.h"
 #include "unit/cli/directory_fixture.h"
 
 namespace caldera::cli {

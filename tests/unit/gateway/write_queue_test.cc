@@ -40,6 +40,18 @@ class WriteQueueTest : public testing::Test {
   WriteQueue queue;
 };
 
+TEST_F(WriteQueueTest, CountsTheLeasesOfRecentBatches) {
+  for (const size_t lease_index : {0, 1, 2, 1, 0}) {
+    add_write(lease_index, 1);
+    queue.take_groups(1);
+  }
+  EXPECT_EQ(queue.get_active_flow_count(), 3);
+  simulator.run_for(100ms);
+  get_time();
+  add_write(0, 1);
+  EXPECT_EQ(queue.get_active_flow_count(), 1);
+}
+
 TEST_F(WriteQueueTest, ReturnsTheOldestWritesUntilTheMaximumIsReached) {
   for (int index = 0; index < 3; ++index) {
     add_write(0, 2);

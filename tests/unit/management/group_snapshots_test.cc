@@ -1,6 +1,8 @@
 // A volume group is never split, and each selected volume gets its snapshot or is reported.
+#include "management/metadata_groups.h"
 #include "management/schedules.h"
 #include "management/snapshots.h"
+#include "management/status.h"
 #include "management/trash.h"
 #include "management/volume_groups.h"
 #include "unit/management/keyed_attempts.h"
@@ -36,6 +38,15 @@ class GroupSnapshotsTest : public KeyedAttemptsFixture {
   }
 
   ScheduleInfo get_schedule() { return run(list_schedules).value().at(0); }
+
+  uint64_t get_max_skipped_count(Duration duration) {
+    uint64_t skipped_count = 0;
+    for (Duration elapsed = 0s; elapsed < duration; elapsed += 100ms) {
+      simulator.run_for(100ms);
+      skipped_count = std::max(skipped_count, get_schedule().skipped_volume_count);
+    }
+    return skipped_count;
+  }
 
   // Returns when the volumes outside the groups have their snapshot, and the last group has none.
   void wait_for_partial_set() {
@@ -162,6 +173,29 @@ TEST_F(GroupSnapshotsTest, RunThatOutlastsItsIntervalReachesEveryGroup) {
 }
 
 TEST_F(GroupSnapshotsTest, SupersededRunReportsVolumesOfUnreachableShard) {
+  // The third shard is on these nodes alone, so no replica can forward a request to it.
+  const std::vector<std::string> node_names = make_names("new-", kMetadataNodeCount);
+  for (const std::string& name : node_names) {
+    start_metadata_node(name);
+  }
+  ASSERT_THAT(run(wait_until_ready, node_names), is_success());
+  ASSERT_THAT(run(add_shards, kShardCount + 1), is_success());
+  ASSERT_THAT(run(wait_until_groups_converged), is_success());
+  ASSERT_THAT(run(list_metadata_groups).value().back().nodes,
+              testing::UnorderedElementsAreArray(node_names));
+  ASSERT_THAT(run(create_volumes, make_names("v", kShardCount + 1), kGiB), is_success());
+  start_schedule(1);
+  simulator.run_for(30s);
+  ASSERT_EQ(get_schedule().skipped_volume_count, 0);
+
+  for (const std::string& name : node_names) {
+    simulator.get_links().set_link_delay(name, find_leader(ShardId()).get_name(), 5s);
+  }
+
+  EXPECT_EQ(get_max_skipped_count(5s), 1);
+}
+
+TEST_F(GroupSnapshotsTest, RunsReachAShardWhoseLeaderAnswersOnlyThroughFollowers) {
   ASSERT_THAT(run(create_volumes, {"left", "right"}, kGiB), is_success());
   start_schedule(1);
   // Over ten seconds, the leaders settle on different nodes.
@@ -169,13 +203,17 @@ TEST_F(GroupSnapshotsTest, SupersededRunReportsVolumesOfUnreachableShard) {
   const std::string leader = find_leader(ShardId()).get_name();
   const std::string shard_leader = find_leader(ShardId(1)).get_name();
   ASSERT_NE(leader, shard_leader);
+  ASSERT_THAT(run(set_schedule, {.name = "s", .interval_seconds = 1, .keep_count = 100}),
+              is_success());
   simulator.get_links().set_link_delay(shard_leader, leader, 5s);
-  uint64_t skipped_count = 0;
-  for (int poll_count = 0; poll_count < 50; ++poll_count) {
-    simulator.run_for(100ms);
-    skipped_count = std::max(skipped_count, get_schedule().skipped_volume_count);
-  }
-  EXPECT_GE(skipped_count, 1);
+
+  const uint64_t skipped_count = get_max_skipped_count(5s);
+
+  // The shards are at most one run apart, unless a run has reported the omission.
+  const size_t snapshot_count = get_statistics(ShardId(1)).snapshot_count();
+  EXPECT_GE(snapshot_count, 5);
+  EXPECT_TRUE(skipped_count != 0 ||
+              snapshot_count + 1 >= get_statistics(ShardId(2)).snapshot_count());
 }
 
 TEST_F(GroupSnapshotsTest, ResumeNamesGroupThatHasGrownAndDoesNotSplitIt) {

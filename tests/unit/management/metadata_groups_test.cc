@@ -1,6 +1,6 @@
 #include "management/metadata_groups.h"
 
-#include "management/quorum_diagnosis.h"
+#include "management/recovery/quorum_diagnosis.h"
 #include "management/status.h"
 #include "management/volumes.h"
 #include "protocol/cluster_management_methods.h"

@@ -1,8 +1,8 @@
-#include "management/quorum_diagnosis.h"
+#include "management/recovery/quorum_diagnosis.h"
 
 #include "management/maintenance.h"
 #include "management/metadata_groups.h"
-#include "management/replica_survey.h"
+#include "management/recovery/replica_survey.h"
 #include "management/status.h"
 #include "management/volumes.h"
 #include "protocol/shard_methods.h"

@@ -1,4 +1,4 @@
-#include "management/replica_survey.h"
+#include "management/recovery/replica_survey.h"
 
 #include "unit/management/cluster_fixture.h"
 

@@ -5,6 +5,7 @@
 #include "management/attachments.h"
 #include "management/snapshots.h"
 #include "management/status.h"
+#include "management/trash.h"
 #include "management/volumes.h"
 #include "unit/management/cluster_fixture.h"
 
@@ -97,6 +98,33 @@ TEST_F(SchedulesTest, ClockThatJumpsAheadAndBackCausesOneExtraRun) {
     EXPECT_THAT(list_names("web"), SizeIs(1));
   }
   EXPECT_EQ(get_schedule().next_run_time, midnight);
+}
+
+TEST_F(SchedulesTest, WrongClockOfTheLeaderStartsNoRunAndExpiresNothing) {
+  ASSERT_THAT(run(set_schedule, {.name = "s", .interval_seconds = 100, .keep_count = 1}),
+              is_success());
+  run_until_due(2s);
+  const std::vector<std::string> names = list_names("web");
+  ASSERT_THAT(names, SizeIs(1));
+  for (const Duration shift : {Duration(744h), Duration(-1488h), Duration(744h), Duration(-744h)}) {
+    find_leader(ShardId()).get_clock().shift_wall_time(shift);
+    simulator.run_for(5s);
+    EXPECT_EQ(list_names("web"), names);
+  }
+  simulator.run_for(100s);
+  EXPECT_THAT(list_names("web"), testing::ElementsAre(testing::Gt(names.front())));
+}
+
+TEST_F(SchedulesTest, WrongClockOfTheLeaderDoesNotShortenTheTimeInTheTrash) {
+  auto& clock = find_leader(ShardId()).get_clock();
+  ASSERT_THAT(run(move_to_trash, {"db0"}, 60), is_success());
+  clock.shift_wall_time(-744h);
+  ASSERT_THAT(run(move_to_trash, {"db1"}, 60), is_success());
+  clock.shift_wall_time(1488h);
+  simulator.run_for(55s);
+  EXPECT_THAT(run(list_trash).value(), SizeIs(2));
+  simulator.run_for(15s);
+  EXPECT_THAT(run(list_trash).value(), SizeIs(0));
 }
 
 TEST_F(SchedulesTest, OmittedSettingsAndLimitsStay) {

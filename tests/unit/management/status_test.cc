@@ -2,7 +2,7 @@
 
 #include "management/activity.h"
 #include "management/health.h"
-#include "management/quorum_diagnosis.h"
+#include "management/recovery/quorum_diagnosis.h"
 #include "management/volumes.h"
 #include "unit/management/cluster_fixture.h"
 

@@ -1,6 +1,7 @@
 #include "management/upgrade.h"
 
 #include "management/drain.h"
+#include "management/maintenance.h"
 #include "management/requests.h"
 #include "management/status.h"
 #include "management/volumes.h"
@@ -85,6 +86,8 @@ TEST_F(UpgradeTest, OlderReleaseBlocksTheFinalizationAndIsRefusedAfterIt) {
   };
   ASSERT_THAT(send_heartbeat(), is_success());
   EXPECT_THAT(run(finalize_upgrade), is_error(ErrorCode::kConflict, "'worker' runs release 0.1.9"));
+  EXPECT_THAT(get_client_process().run(assess_stop(make_context(), {.names = {"storage-0"}})),
+              is_error(ErrorCode::kUnsupported, "cannot be a rolling restart"));
 
   ASSERT_THAT(get_client_process().run(remove_nodes(make_context(), {.names = {"worker"}})),
               is_success());

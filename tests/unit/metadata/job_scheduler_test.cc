@@ -159,6 +159,16 @@ TEST_F(JobSchedulerTest, ReclaimsWhenSpaceIsScarce) {
   EXPECT_TRUE(poll_job(1min));
 }
 
+TEST_F(JobSchedulerTest, KeepsMoreSpaceFreeBesideALargeJournal) {
+  add_run(7000, 7000);
+  set_free_percent(5, kMiB * 4);
+  EXPECT_FALSE(poll_job(1min));
+  for (int count = 0; count < 70'000; ++count) {
+    get_map().tail.push_back({});
+  }
+  EXPECT_TRUE(poll_job(1min));
+}
+
 TEST_F(JobSchedulerTest, CleansTheEmptiestRangeFirstAndNoNearlyFullOneBesideIt) {
   for (uint64_t index = 0; const uint32_t live_block_count : {7800, 5500, 6000}) {
     add_run(1000, live_block_count, 0, index++);
@@ -340,7 +350,7 @@ class OutageTest : public JobSchedulerTest {
     for (uint32_t host = 1; host <= host_count; ++host) {
       get_info(host).set_is_up(false);
     }
-    live_bytes = to_data_bytes((nodes.size() - host_count) * (does_data_fit ? 94 : 96) * kGiB);
+    live_bytes = to_data_bytes((nodes.size() - host_count) * (does_data_fit ? 98 : 99) * kGiB);
   }
 };
 
@@ -359,7 +369,7 @@ TEST_F(OutageTest, RebuildsOnlyANinthFragmentIfTheDataDoesNotFit) {
   stop_hosts(3, false);
   const proto::RepairJob job = poll_job(options.repair_sweep_interval).value().repair();
   EXPECT_EQ(job.fragments(), 0b100);
-  EXPECT_EQ(job.space_class(), proto::SPACE_CLASS_PARTIAL_REPAIR);
+  EXPECT_EQ(job.space_class(), proto::SPACE_CLASS_REPAIR);
 }
 
 TEST_F(OutageTest, NinthFragmentUsesTheReserveWhileGarbageFillsTheNodes) {
@@ -369,6 +379,13 @@ TEST_F(OutageTest, NinthFragmentUsesTheReserveWhileGarbageFillsTheNodes) {
   const proto::RepairJob job = poll_job().value().repair();
   EXPECT_EQ(job.fragments(), 0b100);
   EXPECT_EQ(job.space_class(), proto::SPACE_CLASS_REPAIR);
+}
+
+TEST_F(OutageTest, NinthFragmentUsesTheReserveIfTheDataDoesNotFit) {
+  add_run(1);
+  set_free_percent(0);
+  stop_hosts(3, false);
+  EXPECT_EQ(poll_job().value().repair().fragments(), 0b100);
 }
 
 TEST_F(OutageTest, DamagedFragmentUsesTheReserve) {

@@ -73,12 +73,12 @@ TEST_F(ShardAttachmentTest, BoundedStateKeepsEveryDisplacedClientOutAcrossCheckp
 }
 
 TEST_F(ShardAttachmentTest, BoundedStateKeepsDisplacedClientsOutOfAnUpgradedAttachment) {
-  activate_newest_format();
+  activate_format_and_reopen(writer);
   expect_only_the_last_client_to_write(/*refuses_unknown_client=*/false);
 }
 
 TEST_F(ShardAttachmentTest, AClaimOfAnEndedLeaseDisplacesNobody) {
-  activate_newest_format();
+  activate_format_and_reopen(writer);
   ASSERT_TRUE(claim_attachment(0));
   ASSERT_TRUE(apply_command(commands::kReleaseLease, make_release_request(writer)));
   EXPECT_TRUE(has_error(claim_attachment(add_client()), ErrorCode::kFenced));

@@ -1,3 +1,4 @@
+#include "metadata/shard/checkpoint.h"
 #include "shard_test_support.h"
 
 namespace caldera::shard_test {
@@ -45,6 +46,43 @@ TEST_F(ShardCheckpointTest, LongTailIsCutIntoBoundedPieces) {
   ShardStateMachine restored(kShard);
   ASSERT_TRUE(restore_pieces(restored, pieces));
   EXPECT_EQ(restored.get_state().maps.get(writer.map).tail, get_map(writer).tail);
+}
+
+TEST_F(ShardCheckpointTest, CheckpointThatViolatesAnInvariantIsRefused) {
+  Writer writer = open_volume(1);
+  ASSERT_EQ(commit_entries(writer, 1, {make_journal_entry(0, 0)}), kApplied);
+  ASSERT_EQ(create_snapshot(1, "snapshot"), std::nullopt);
+  const auto expect_violation = [&](std::string_view condition, const auto& modify_tables) {
+    ShardTables tables = get_state();
+    modify_tables(tables);
+    const Status status = restore_pieces(machine, read_pieces(*make_checkpoint_writer(tables)));
+    ASSERT_TRUE(has_error(status, ErrorCode::kCorrupt)) << condition;
+    EXPECT_THAT(status.error().message, testing::HasSubstr(condition));
+  };
+  expect_violation("required_count", [&](ShardTables& tables) {
+    tables.maps.get_mutable(writer.map).retained_versions.clear();
+  });
+  expect_violation("owner != nullptr", [&](ShardTables& tables) {
+    tables.maps.get_mutable(writer.map).segments.clear();
+  });
+  expect_violation("sessions.contains",
+                   [&](ShardTables& tables) { tables.sessions.erase(writer.session); });
+  expect_violation("last_identifier", [](ShardTables& tables) { tables.last_identifier = 0; });
+}
+
+TEST_F(ShardCheckpointTest, KeepsTheLastIncarnationOfEachNode) {
+  uint64_t index = 0;
+  for (const auto& [node, incarnation] : {std::pair(7, 70), std::pair(3, 30), std::pair(7, 71)}) {
+    proto::ReportMissingRequest request;
+    request.mutable_announcement()->set_node(node);
+    request.mutable_announcement()->set_incarnation(incarnation);
+    machine.apply(++index, encode_command(commands::kMarkMissing.type, request));
+  }
+  ShardStateMachine restored(kShard);
+  ASSERT_TRUE(restore_pieces(restored, read_pieces(*machine.capture_checkpoint())));
+  EXPECT_THAT(
+      restored.get_state().node_incarnations,
+      testing::UnorderedElementsAre(testing::Pair(NodeId(3), 30), testing::Pair(NodeId(7), 71)));
 }
 
 TEST_F(ShardCheckpointTest, InvalidCheckpointChangesNothing) {

@@ -179,7 +179,7 @@ TEST_F(ShardEditTest, CompactionThatAssumedADeletedSnapshotLeavesTheRangeMarked)
 }
 
 TEST_F(ShardEditTest, FirstDestageThatAssumedADeletedSnapshotMarksTheRange) {
-  activate_newest_format();
+  activate_format_and_reopen(writer);
   destage_with_deleted_snapshot();
   EXPECT_TRUE(get_map(writer).has_released_versions(get_range()));
 }

@@ -111,7 +111,7 @@ TEST_F(ShardLargeMapTest, ListsTheReferencesOfOneRangeInPages) {
 }
 
 TEST_F(ShardLargeMapTest, RestoresARangeFromSeveralCheckpointRecords) {
-  activate_newest_format();
+  activate_format_and_reopen(writer);
   constexpr size_t kChunkCount = 40'000;
   fill_range(0, kChunkCount);
   fill_range(1, 1);

@@ -1,6 +1,7 @@
 // Applies random commands, valid and invalid, and checks the invariants after each one.
 #include <random>
 
+#include "metadata/shard/invariants.h"
 #include "shard_test_support.h"
 
 namespace caldera::shard_test {
@@ -32,6 +33,8 @@ class ShardRandomTest : public ShardMachineTest, public testing::WithParamInterf
   }
 
   void check_invariants() {
+    const Status status = caldera::check_invariants(get_state());
+    ASSERT_TRUE(status) << status.error().message;
     const std::map<FragmentId, NodeId> referenced = scan_references();
     HashMap<NodeId, uint64_t> fragment_counts;
     for (const auto& [fragment, node] : referenced) {

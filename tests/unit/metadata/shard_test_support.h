@@ -91,6 +91,13 @@ class ShardMachineTest : public testing::Test {
     EXPECT_TRUE(apply_command(commands::kActivateFormat, request));
   }
 
+  // The activation revokes the lease of `writer`, which then opens volume 1 again.
+  void activate_format_and_reopen(Writer& writer) {
+    activate_newest_format();
+    EXPECT_TRUE(apply_command(commands::kReleaseLease, make_release_request(writer)));
+    writer = open_volume(1);
+  }
+
   SessionId open_session();
   void close_session(SessionId session);
   void advance_watermark(SessionId session, uint64_t watermark);

@@ -16,7 +16,8 @@ TEST_F(ShardMachineTest, WriteRecordsNeedFormatVersion3AndSurviveACheckpoint) {
   request.set_format_version(kFormatVersion2);
   ASSERT_TRUE(apply_command(commands::kActivateFormat, request));
   commit_record(writer.version, {.id = {1, 0}});
-  activate_newest_format();
+  request.set_format_version(kFormatVersion3);
+  ASSERT_TRUE(apply_command(commands::kActivateFormat, request));
   const WriteRecord expected_record{.id = {1, 1}};
   commit_record(writer.version + 1, expected_record);
   commit_record(writer.version + 3, {.id = {1, 2}});  // Out of order.

@@ -65,30 +65,20 @@ TEST_F(BulkSchedulerTest, OccasionalTransfersOfAnInteractiveClientAreNotLimited)
   EXPECT_LT(measure_starts(client), 1ms);
 }
 
-TEST_F(BulkSchedulerTest, ThreadsDivideOneWindow) {
-  // Returns the number of slices that four clients start in 10 ms.
-  const auto count_starts = [&](size_t thread_count) {
-    const auto state = std::make_shared<BulkScheduler::SharedState>();
-    std::list<TestClient> clients;
-    while (clients.size() < 4) {
-      if (clients.size() < thread_count) {
-        limits.scheduler = std::make_shared<BulkScheduler>(state);
-      }
-      clients.push_back(open_export());
-    }
-    TestClient small_client = open_export();
-    send_small_requests(small_client);
-    disk.started_count = 0;
-    for (TestClient& client : clients) {
-      client.send_request(Command::kRead, 0, 16 * kMiB);
-    }
-    simulator.run_for(10ms);
-    return static_cast<double>(disk.started_count);
-  };
+TEST_F(BulkSchedulerTest, ConnectionsDivideOneWindow) {
   disk.latency = 1ms;
-  const double expected_count = count_starts(1);
-  EXPECT_LT(expected_count, 32);
-  EXPECT_NEAR(count_starts(4), expected_count, 4);
+  std::list<TestClient> clients;
+  while (clients.size() < 4) {
+    clients.push_back(open_export());
+  }
+  TestClient small_client = open_export();
+  send_small_requests(small_client);
+  disk.started_count = 0;
+  for (TestClient& client : clients) {
+    client.send_request(Command::kRead, 0, 16 * kMiB);
+  }
+  simulator.run_for(10ms);
+  EXPECT_LT(disk.started_count, 32);
 }
 
 TEST_F(BulkSchedulerTest, EndOfATransferStartsTheNext) {

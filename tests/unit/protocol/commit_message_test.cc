@@ -6,10 +6,11 @@
 namespace caldera {
 namespace {
 
-std::string encode_sample_commit() {
+std::string encode_sample_commit(const std::optional<FragmentIncarnations>& incarnations = {}) {
   const Placement placement{NodeId(0xaa)};
   CommitBuilder builder(ShardId(1), SessionId(2));
-  builder.add_map({MapId(4), Epoch(5), Version(6), /*segment_sequence=*/7}, &placement);
+  builder.add_map({MapId(4), Epoch(5), Version(6), /*segment_sequence=*/7}, &placement, {}, {}, {},
+                  incarnations);
   builder.add_entry({.first_block = 8,
                      .block_count = 1,
                      .object_offset = 9,
@@ -25,6 +26,22 @@ TEST(CommitMessageTest, HasGoldenBytes) {
             "4 0 5 0 6 0 7 0 0 0 1 0 "
             "8 0 1 9 a 10000 "
             "aa 0 0 0 0 0 0 0 0 0 0");
+}
+
+TEST(CommitMessageTest, IncarnationsAndAChallengeHaveTheSizeOfPlacements) {
+  const std::string bytes = add_challenge(encode_sample_commit(FragmentIncarnations{0xbb}), "text");
+  EXPECT_EQ(fmt::format("{:x}", fmt::join(parse_records<uint32_t>(bytes).value(), " ")),
+            "1015a02 1 2 0 3 0 1 3 "
+            "4 0 5 0 6 0 7 0 0 0 1 0 "
+            "8 0 1 9 a 10000 "
+            "aa 0 0 0 0 0 0 0 0 0 0 "
+            "bb 0 0 0 0 0 0 0 0 0 0 "
+            "74786574 0 0 0 0 0 0 0 0 0 0");
+  const CommitView commit = CommitView::parse(to_bytes(bytes)).value();
+  EXPECT_EQ(commit.get_placement_count(), 1);
+  EXPECT_EQ(commit.get_placement(0), Placement{NodeId(0xaa)});
+  EXPECT_EQ(commit.get_incarnations(0), FragmentIncarnations{0xbb});
+  EXPECT_EQ(commit.get_challenge(), "text");
 }
 
 TEST(CommitMessageTest, SurvivesTheConversionToFormatVersion1) {
@@ -52,7 +69,7 @@ TEST(CommitMessageTest, RejectsWrongSizesAndOtherCommands) {
   constexpr size_t kMapOffset = sizeof(CommitHeader);
   for (const size_t offset :
        {offsetof(CommitHeader, format_version), offsetof(CommitHeader, command_type),
-        offsetof(CommitHeader, map_count), offsetof(CommitHeader, placement_count),
+        offsetof(CommitHeader, map_count), offsetof(CommitHeader, trailer_record_count),
         kMapOffset + offsetof(MapCommitHeader, chunks_size),
         kMapOffset + offsetof(MapCommitHeader, entry_count) + 7}) {
     std::string damaged = bytes;

@@ -93,6 +93,57 @@ TEST(SpacePolicyTest, DeadBytesAreNoReasonToAddSpace) {
   EXPECT_FALSE(is_low(make_space(5), 16 * kGiB));
 }
 
+HashMap<NodeId, StorageNode> make_nodes(uint32_t host_count, uint64_t disk_bytes) {
+  HashMap<NodeId, StorageNode> nodes;
+  for (uint32_t host = 1; host <= host_count; ++host) {
+    proto::StorageNodeInfo& info = nodes[NodeId(host)].info;
+    info.set_id(host);
+    info.set_host_domain(host);
+    info.mutable_space()->set_capacity_bytes(disk_bytes);
+  }
+  return nodes;
+}
+
+TEST(LiveLimitTest, LeavesThePromisedCapacity) {
+  for (uint32_t host_count = 11; host_count <= 200; ++host_count) {
+    for (uint64_t disk_bytes = 256 * kMiB; disk_bytes <= 16 * kTiB; disk_bytes *= 2) {
+      EXPECT_GT(find_live_limit(make_nodes(host_count, disk_bytes)),
+                host_count * disk_bytes * (disk_bytes < kGiB ? 60 : 88) / 100);
+    }
+  }
+}
+
+TEST(LiveLimitTest, ReservesTheSpaceOfFailedHosts) {
+  const auto is_repairable = [](uint32_t host_count, uint64_t disk_bytes, uint32_t failure_count) {
+    return has_repair_space(find_live_limit(make_nodes(host_count, disk_bytes)),
+                            (host_count - failure_count) * estimate_user_capacity(disk_bytes));
+  };
+  EXPECT_TRUE(is_repairable(12, 256 * kMiB, 1));
+  EXPECT_TRUE(is_repairable(14, kGiB, 1));
+  EXPECT_TRUE(is_repairable(24, kTiB, 2));
+  EXPECT_TRUE(is_repairable(36, kTiB, 3));
+  EXPECT_TRUE(is_repairable(1000, kTiB, 3));
+}
+
+TEST(LiveLimitTest, CountsTheLargestHostsAsFailed) {
+  HashMap<NodeId, StorageNode> nodes = make_nodes(100, kTiB);
+  const uint64_t live_limit = find_live_limit(nodes);
+  nodes[NodeId(1)].info.mutable_space()->set_capacity_bytes(2 * kTiB);
+  EXPECT_EQ(find_live_limit(nodes), live_limit);
+}
+
+TEST(LiveLimitTest, IgnoresThatANodeHasNotReportedItsSpace) {
+  HashMap<NodeId, StorageNode> nodes = make_nodes(14, kGiB);
+  const uint64_t live_limit = find_live_limit(nodes);
+  nodes[NodeId(1)].info.clear_space();
+  EXPECT_EQ(find_live_limit(nodes), live_limit);
+}
+
+TEST(LiveLimitTest, IsAbsentWithoutASpareHost) {
+  EXPECT_EQ(find_live_limit(make_nodes(11, kTiB)), kNoLiveLimit);
+  EXPECT_EQ(find_live_limit({}), kNoLiveLimit);
+}
+
 TEST(HostSpacesTest, StripesNeedSpaceOnElevenHosts) {
   HostSpaces hosts;
   add_hosts(hosts, 1, 10, 0, 1000);

@@ -17,6 +17,11 @@ class RaftRecoveryElection : public testing::Test {
     cluster.elect_leader(0);
     EXPECT_TRUE(cluster.get_leadership(0)->start_transfer("6", cluster.get_time()));
     cluster.run_for(1s);
+    save_disks();
+  }
+
+  void save_disks() {
+    old_disks.clear();
     for (size_t node = 0; node < cluster.size(); ++node) {
       old_disks.push_back(cluster.get_node(node).disk);
     }
@@ -175,7 +180,58 @@ TEST_F(RaftRecoveryElection, CommitNeedsFourCopiesHoweverManyVotersAreVacant) {
   cluster.run_for(10s);
   EXPECT_FALSE(cluster.is_committed("three copies"));
   EXPECT_EQ(cluster.get_state(6).hard_state.term(), old_disks[6].hard_state.term());
-  restart_nodes({0}, blank_disks);
+  restart_nodes({0});
+  EXPECT_FALSE(cluster.wait_for_leader(10s));
+  declare_nodes_lost({3});
+  cluster.expect_commit(2s);
+}
+
+// Node 3 would otherwise complete a recovery election with the old disks of nodes 4 to 6.
+TEST_F(RaftRecoveryElection, ThreeOldDisksFromATimeOfVacanciesCauseNoFork) {
+  crash_nodes({0, 1, 2});
+  cluster.run_for(kVacancyTimeout + 1s);
+  save_disks();
+  crash_nodes({3});
+  restart_nodes({0, 1, 2});
+  cluster.replicate_command(6, "after the vacancies");
+  cluster.run_for(5s);
+
+  crash_nodes({0, 1, 2});
+  restart_nodes({3, 4, 5, 6}, old_disks);
+  cluster.expect_commit(2s);
+  restart_nodes({0, 1, 2});
+  cluster.run_for(3s);
+  ASSERT_TRUE(cluster.find_leader());
+  EXPECT_EQ(get_voter_count(), 7);
+}
+
+// One declared voter leaves a tolerance of two old disks, so the three others must store each
+// entry.
+TEST_F(RaftRecoveryElection, ReplacementsStandInOnlyForVotersThatWereDeclaredLost) {
+  crash_nodes({0, 1, 2});
+  cluster.run_for(kVacancyTimeout + 1s);
+  crash_nodes({3});
+  restart_nodes({0, 1, 2, 4, 5, 6});
+  cluster.set_filter([](const Packet& packet) {
+    return packet.message.has_body<VoteRequest>()
+               ? packet.sender == 6
+               : packet.message.entries.empty() || packet.recipient != 4;
+  });
+  cluster.run_for(3s);
+  const uint64_t committed_count = cluster.get_committed_count();
+  declare_nodes_lost({3});
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.get_committed_count(), committed_count);
+  cluster.connect_all();
+  cluster.run_for(3s);
+  cluster.expect_commit(0s);
+}
+
+TEST_F(RaftRecoveryElection, DamagedDiskIsSkippedDuringTwoVacancies) {
+  crash_nodes({0, 1});
+  cluster.run_for(kVacancyTimeout + 1s);
+  restart_nodes({2, 3, 4, 5, 6});
+  cluster.get_node(2).replica->set_disk_damaged(true);
   cluster.expect_commit(2s);
 }
 
@@ -234,9 +290,7 @@ class RaftLostVoters : public RaftRecoveryElection, public testing::WithParamInt
     cluster.connect_only({3, 4, 5, 6});
     cluster.run_for(kVacancyTimeout + 1s);
     cluster.expect_commit(0s);
-    for (const size_t node : all_nodes) {
-      old_disks[node] = cluster.get_node(node).disk;
-    }
+    save_disks();
     cluster.connect_only(remaining_nodes);
   }
 
@@ -252,7 +306,7 @@ class RaftLostVoters : public RaftRecoveryElection, public testing::WithParamInt
   const Nodes lost_nodes{all_nodes.end() - GetParam(), all_nodes.end()};
 };
 
-INSTANTIATE_TEST_SUITE_P(LostCounts, RaftLostVoters, testing::Values(2, 3));
+INSTANTIATE_TEST_SUITE_P(LostCounts, RaftLostVoters, testing::Values(1, 2, 3));
 
 TEST_P(RaftLostVoters, VacantMembersCompleteTheMajorityAfterADeclaration) {
   restart_nodes(remaining_nodes);
@@ -286,6 +340,7 @@ TEST_P(RaftLostVoters, OldDisksOfAllRemainingVotersForkTheContinuedHistory) {
   expect_halted_group();
 }
 
+// A leader of release 0.3.0 commits an entry that three voters and one replacement have stored.
 TEST_F(RaftRecoveryElection, VoterThatLacksTheEntryOfAReplacementIsNotElected) {
   cluster.connect_only({3, 4, 5, 6});
   cluster.run_for(kVacancyTimeout + 1s);
@@ -296,9 +351,36 @@ TEST_F(RaftRecoveryElection, VoterThatLacksTheEntryOfAReplacementIsNotElected) {
     return packet.recipient > 3 ||
            (packet.recipient == 0 && cluster.get_state(0).log.get_last_index() < index);
   });
-  ASSERT_TRUE(cluster.run_until([&] { return cluster.is_committed("fourth copy"); }));
+  ASSERT_TRUE(
+      cluster.run_until([&] { return cluster.get_node(0).disk.log.get_last_index() >= index; }));
   crash_nodes({4, 5, 6});
   cluster.connect_only({0, 1, 2, 3});
+  cluster.run_for(3s);
+  declare_nodes_lost({4, 5, 6});
+  EXPECT_FALSE(cluster.wait_for_leader(10s));
+  restart_nodes({0}, blank_disks);
+  EXPECT_FALSE(cluster.wait_for_leader(10s));
+}
+
+// Node 3 misses the promotion of node 0, and with it the last committed command.
+TEST_F(RaftRecoveryElection, VoterThatLacksTheEntryOfAPromotedReplacementIsNotElected) {
+  cluster.connect_only({3, 4, 5, 6});
+  cluster.run_for(kVacancyTimeout + 1s);
+  const auto is_promoted = [&] {
+    return count_voters(cluster.get_state(6).log.get_configuration()) == 5;
+  };
+  cluster.set_filter([&](const Packet& packet) {
+    return packet.recipient == 0 || packet.recipient > 3 ||
+           (packet.recipient == 3 && !is_promoted());
+  });
+  ASSERT_TRUE(cluster.run_until(is_promoted));
+  cluster.replicate_command(6, "fourth copy");
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.is_committed("fourth copy"); }));
+  ASSERT_EQ(count_voters(cluster.get_state(3).log.get_configuration()), 4);
+  crash_nodes({4, 5, 6});
+  cluster.set_filter([](const Packet& packet) {
+    return packet.sender != 0 || !packet.message.has_body<VoteRequest>();
+  });
   cluster.run_for(3s);
   declare_nodes_lost({4, 5, 6});
   EXPECT_FALSE(cluster.wait_for_leader(10s));

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <openssl/provider.h>
 
+#include <algorithm>
 #include <optional>
 #include <random>
 

@@ -270,8 +270,8 @@ TEST_F(RpcTest, InputDuringAServerPausePostponesTheTimeout) {
   start_server();
   auto& stream = user.create<std::unique_ptr<Stream>>(
       user.run(user.get_runtime().network.connect(node.get_address())).value());
-  const Buffer frame =
-      Buffer::copy_from(to_bytes(encode_frame({.method_id = kRecord.id}, make_message(7))));
+  const Buffer frame = Buffer::copy_from(to_bytes(encode_frame(
+      {.method_id = kRecord.id, .newest_format_version = kNewestFormatVersion}, make_message(7))));
   const auto send_bytes = [&](size_t offset, size_t length) {
     user.execute([&] { stream->write(frame.get_slice(offset, length)); });
     simulator.run_for(1s);

@@ -5,11 +5,13 @@
 
 #include <fstream>
 
+#include "base/counters.h"
 #include "base/scope_exit.h"
 #include "rpc/builtin_methods.h"
 #include "rpc/tls_network.h"
 #include "rpc/tls_stream.h"
 #include "runtime/uring/event_loop.h"
+#include "runtime/uring/socket_network.h"
 #include "unit/rpc/test_methods.h"
 
 namespace caldera::rpc {
@@ -54,6 +56,21 @@ class TlsTest : public testing::Test {
                                    {make_pattern(payload_size)}, {.timeout = 60s});
   }
 
+  void verify_concurrent_echoes() {
+    Client client({*network, loop->get_random()});
+    const std::vector<size_t> sizes{0, 100, 16352, 16384, 16385, 6 * kMiB, 1, 300 * kKiB, 4096};
+    std::vector<Task<Response>> calls;
+    calls.reserve(sizes.size());
+    for (const size_t size : sizes) {
+      calls.push_back(call_echo(client, size));
+    }
+    const std::vector<Response> responses = loop->run(wait_for_all(std::move(calls)));
+    for (size_t index = 0; index < sizes.size(); ++index) {
+      ASSERT_TRUE(responses[index]) << responses[index].error().message;
+      EXPECT_TRUE(has_equal_bytes(responses[index]->payload, make_pattern(sizes[index])));
+    }
+  }
+
   std::unique_ptr<EventLoop> loop = EventLoop::create().value();
   Credentials authority = generate_authority().value();
   std::unique_ptr<TlsNetwork> network = make_network(authority);
@@ -61,18 +78,25 @@ class TlsTest : public testing::Test {
   Server server{{*network, loop->get_random()}};
 };
 
-TEST_F(TlsTest, TransfersConcurrentPayloadsAroundRecordBoundaries) {
-  Client client({*network, loop->get_random()});
-  const std::vector<size_t> sizes{0, 100, 16352, 16384, 16385, 6 * kMiB, 1, 300 * kKiB, 4096};
-  std::vector<Task<Response>> calls;
-  calls.reserve(sizes.size());
-  for (const size_t size : sizes) {
-    calls.push_back(call_echo(client, size));
+TEST_F(TlsTest, TransfersConcurrentPayloadsAroundRecordBoundaries) { verify_concurrent_echoes(); }
+
+TEST_F(TlsTest, WorkersEncryptWhileTheLoopDecrypts) {
+  dynamic_cast<uring::SocketNetwork&>(loop->get_network())
+      .create_worker_pool(3, /*min_utilization=*/0);
+  const uint64_t initial_job_count = read_counters().at("offloaded_jobs");
+  for (int round = 0; round < 10; ++round) {
+    verify_concurrent_echoes();
   }
-  const std::vector<Response> responses = loop->run(wait_for_all(std::move(calls)));
-  for (size_t index = 0; index < sizes.size(); ++index) {
-    ASSERT_TRUE(responses[index]) << responses[index].error().message;
-    EXPECT_TRUE(has_equal_bytes(responses[index]->payload, make_pattern(sizes[index])));
+  EXPECT_GT(read_counters().at("offloaded_jobs"), initial_job_count);
+}
+
+TEST_F(TlsTest, AStreamMayBeDestroyedWhileAWorkerEncrypts) {
+  dynamic_cast<uring::SocketNetwork&>(loop->get_network())
+      .create_worker_pool(3, /*min_utilization=*/0);
+  for (int round = 0; round < 50; ++round) {
+    Client client({*network, loop->get_random()});
+    ASSERT_TRUE(loop->run(call_echo(client, 1)));
+    loop->run(run_until_deadline(call_echo(client, 100 * kKiB), get_time() + round * 5us));
   }
 }
 

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "base/counters.h"
@@ -36,7 +37,7 @@ class SocketTest : public testing::Test {
   }
 
   std::unique_ptr<EventLoop> loop = EventLoop::create({.source_host = "127.0.0.9"}).value();
-  Network& network = loop->get_network();
+  uring::SocketNetwork& network = dynamic_cast<uring::SocketNetwork&>(loop->get_network());
   std::unique_ptr<Listener> listener = network.listen({"127.0.0.1", 0}).value();
 };
 
@@ -65,9 +66,7 @@ TEST_F(SocketTest, ConnectsToSecondAddressWhenFirstDropsPackets) {
   const auto queued_stream = loop->run(network.connect(uring::convert_to_address(first))).value();
 
   const auto second = uring::convert_numeric_address(listener->get_address())->front();
-  auto& socket_network = dynamic_cast<uring::SocketNetwork&>(network);
-  const FileDescriptor socket =
-      loop->run(socket_network.connect_any_socket({first, second})).value();
+  const FileDescriptor socket = loop->run(network.connect_any_socket({first, second})).value();
   uring::SocketAddress peer;
   ASSERT_EQ(::getpeername(socket.get_value(), peer.get_pointer(), &peer.length), 0);
   EXPECT_EQ(uring::convert_to_address(peer), listener->get_address());
@@ -164,6 +163,63 @@ TEST_F(SocketTest, MovesStreamWithUnreadInputToAnotherThread) {
   });
   write_text(*client, " third");
   EXPECT_EQ(loop->run(read_text(*client, 19)).value(), "before second third");
+}
+
+TEST_F(SocketTest, WorkersKeepTheOrderOfOutputThroughShortWrites) {
+  network.create_worker_pool(3, /*min_utilization=*/0);
+  const auto [client, server] = connect_pair();
+  const uint64_t initial_job_count = read_counters().at("offloaded_jobs");
+  std::string expected;
+  for (size_t index = 0; expected.size() < 48 * kMiB; ++index) {
+    const std::string piece(index * 7 % 20000 + 1, static_cast<char>(index));
+    copy_bytes(to_bytes(piece), client->append_output(piece.size()));
+    client->flush();
+    expected += piece;
+  }
+  EXPECT_EQ(client->get_queued_bytes(), expected.size());
+  loop->run(sleep_briefly());
+  EXPECT_TRUE(loop->run(read_text(*server, expected.size())) == expected);
+  loop->run(client->wait_writable(0));
+  EXPECT_GE(read_counters().at("offloaded_jobs"), initial_job_count + 48);
+}
+
+TEST_F(SocketTest, AWorkersSendOutlivesItsStream) {
+  network.create_worker_pool(1, /*min_utilization=*/0);
+  auto [client, server] = connect_pair();
+  write_text(*client, "last");
+  client->flush();
+  client = nullptr;
+  EXPECT_EQ(loop->run(read_text(*server, 4)).value(), "last");
+  EXPECT_TRUE(has_error(loop->run(read_text(*server, 1)), ErrorCode::kUnavailable));
+}
+
+TEST_F(SocketTest, AWorkersFailedSendEndsTheStream) {
+  network.create_worker_pool(1, /*min_utilization=*/0);
+  auto [client, server] = connect_pair();
+  server = nullptr;
+  client->write(Buffer::allocate_zeroed(48 * kMiB));
+  loop->run(client->wait_writable(0));
+  EXPECT_TRUE(has_error(client->peek_input(), ErrorCode::kUnavailable));
+}
+
+TEST_F(SocketTest, DeferredInputIsReadOnlyAtItsPolls) {
+  uring::InputPoller& poller = network.create_input_poller();
+  auto [client, server] = connect_pair();
+  server = loop->run(server->detach()).value()(network);
+  write_text(*client, "first");
+  EXPECT_EQ(loop->run(read_text(*server, 5)).value(), "first");
+
+  const Instant end_time = get_time() + 50ms;
+  poller.defer_input(end_time, 1h);
+  write_text(*client, "second");
+  EXPECT_EQ(loop->run(read_text(*server, 6)).value(), "second");
+  EXPECT_GE(get_time(), end_time);
+
+  poller.defer_input(get_time() + 1h, 1ms);
+  write_text(*client, "third");
+  client = nullptr;
+  EXPECT_EQ(loop->run(read_text(*server, 5)).value(), "third");
+  EXPECT_TRUE(has_error(loop->run(read_text(*server, 1)), ErrorCode::kUnavailable));
 }
 
 TEST_F(SocketTest, ServesUnixSocket) {

@@ -127,10 +127,12 @@ class FakeMetadata {
     return response;
   }
 
-  proto::Empty record_missing(const proto::ReportMissingRequest& request) {
+  proto::ReportMissingResponse record_missing(const proto::ReportMissingRequest& request) {
     const auto fragments = parse_records<FragmentId>(request.fragments()).value();
     state_.missing.insert(fragments.begin(), fragments.end());
-    return {};
+    proto::ReportMissingResponse response;
+    response.set_incarnation(request.announcement().incarnation());
+    return response;
   }
 
   MetadataState& state_;

@@ -13,10 +13,17 @@ import {fetchVolumePage} from "./volume_query.js";
 const COLUMNS = [
   defineTextColumn("Name", ({name}) => name),
   defineTextColumn("Gateway", createGatewayCell),
+  defineTextColumn("Clients", createClientCell),
   defineNumberColumn("Size", ({size_bytes}) => formatSize(size_bytes)),
   defineNumberColumn("Stored", ({stored_bytes}) => formatSize(stored_bytes)),
   defineNumberColumn("Snapshots", createSnapshotCell),
 ];
+
+const MAX_SHOWN_CLIENT_COUNT = 4;
+const CLIENT_STATES = Object.entries({
+  is_owner: "owner", is_disconnected: "disconnected", is_waiting: "waiting", is_fenced: "fenced",
+  is_read_only: "read-only",
+});
 
 let cursors = [""];  // The parameter `after` of each page up to the shown one.
 let expandedVolumeName = null;
@@ -30,6 +37,19 @@ function createGatewayCell({gateway, holder}) {
   const name = holder ?? gateway;
   return [name === gateway ? `${name} ` : `${name} (${gateway}) `,
           downGatewayNames.has(name) ? createBadge("down") : ""];
+}
+
+// Shows the owner first, then the waiting clients, then the newest.
+function createClientCell({clients = []}) {
+  const sortedClients = [...clients].sort((left, right) =>
+    right.is_owner - left.is_owner || right.is_waiting - left.is_waiting ||
+    right.client - left.client);
+  const lines = sortedClients.slice(0, MAX_SHOWN_CLIENT_COUNT).map((info) => createElement(
+      "div", {class: "client"}, info.host ? `${info.client} on ${info.host} ` : `${info.client} `,
+      createElement("span", {class: "note"},
+                    CLIENT_STATES.filter(([key]) => info[key]).map(([, text]) => text).join(", "))));
+  const hiddenCount = clients.length - lines.length;
+  return [...lines, hiddenCount ? createElement("div", {class: "note"}, `${hiddenCount} more`) : ""];
 }
 
 function createSnapshotCell({name, snapshot_count, snapshots}) {

@@ -1,0 +1,108 @@
+"""Samples a cluster every second, to show what the slow writes of a load waited for."""
+
+import contextlib
+import json
+import re
+import threading
+import time
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from .cluster import Cluster
+from .load import Figures
+from .usage import Usage, measure_usage
+
+FIRST_BUCKET_MS = 0.064
+BUCKET_PATTERN = re.compile(r"(\w+)\.stage_(\w+)_bucket_(\d+)")
+# The stages whose longest duration is shown, with their column titles.
+STAGES = {
+    "gateway.write_throttle": "throttle",
+    "gateway.write_backpressure": "buffer",
+    "gateway.write_queue": "queue",
+    "gateway.journal_append": "append",
+    "gateway.direct_write": "direct",
+    "storage.log_write": "log",
+    "gateway.commit": "commit",
+    "metadata.raft_commit": "raft",
+    "gateway.destage": "destage",
+    "worker.compaction": "compact",
+}
+RATES = {
+    "gateway.network_bytes_sent": "gateway",
+    "worker.network_bytes_sent": "worker",
+    "storage.log_relocated_bytes": "cleaner",
+    "storage.disk_bytes_written": "written",
+    "storage.disk_bytes_read": "read",
+}
+
+
+@dataclass
+class Sample:
+    time: float
+    usage: Usage
+    free_share: float
+    dead_share: float
+
+
+@dataclass
+class Timeline:
+    samples: list[Sample] = field(default_factory=list)
+    measurement_times: list[float] = field(default_factory=list)  # One for each phase.
+
+    def record_step(self, step: str) -> None:
+        if step == "measurement":
+            self.measurement_times.append(time.monotonic())
+
+    def print_rows(self, phases: list[Figures]) -> None:
+        """Prints the write latency and each stage's longest duration in ms, and rates in MB/s."""
+        intervals = [(start + interval["start_seconds"], interval["writes"])
+                     for start, phase in zip(self.measurement_times, phases)
+                     for interval in phase["timeline"]]
+        print_row(["second", "p99", "max", "free%", "dead%", *STAGES.values(), *RATES.values()])
+        for first, last in zip(self.samples, self.samples[1:]):
+            writes = [item for start, item in intervals if first.time <= start < last.time]
+            counters = last.usage.subtract(first.usage).counters
+            longest_ms = find_longest_durations(counters)
+            print_row([
+                f"{first.time - self.measurement_times[0]:.0f}",
+                *(f"{max(item[key] for item in writes):.0f}" if writes else "-"
+                  for key in ("p99_ms", "max_ms")),
+                f"{100 * last.free_share:.1f}", f"{100 * last.dead_share:.1f}",
+                *(f"{longest_ms.get(stage, 0):.0f}" for stage in STAGES),
+                *(f"{counters[name] / (last.time - first.time) / 1e6:.0f}" for name in RATES)])
+
+
+def print_row(cells: list[str]) -> None:
+    print(" ".join(cell.rjust(7) for cell in cells))
+
+
+def find_longest_durations(counters: Counter[str]) -> dict[str, float]:
+    """Returns the bound of each stage's last bucket that has a count, in ms, by "ROLE.STAGE"."""
+    return {f"{match[1]}.{match[2]}": FIRST_BUCKET_MS * 2 ** int(match[3])
+            for name in sorted(counters) if (match := BUCKET_PATTERN.fullmatch(name))}
+
+
+def take_sample(cluster: Cluster) -> Sample:
+    status = json.loads(cluster.run("status", "--json"))
+    available_bytes = status["writable_bytes"] * 11 / 8
+    total_bytes = available_bytes + status["raw_used_bytes"]
+    return Sample(time.monotonic(), measure_usage(cluster), available_bytes / total_bytes,
+                  status["dead_bytes"] * 11 / 8 / total_bytes)
+
+
+@contextlib.contextmanager
+def record_timeline(cluster: Cluster, is_enabled: bool) -> Iterator[Timeline]:
+    timeline, is_stopped = Timeline(), threading.Event()
+
+    def take_samples() -> None:
+        while is_enabled and not is_stopped.wait(1 - time.monotonic() % 1):
+            timeline.samples.append(take_sample(cluster))
+
+    thread = threading.Thread(target=take_samples)
+    thread.start()
+    try:
+        yield timeline
+    finally:
+        is_stopped.set()
+        thread.join()

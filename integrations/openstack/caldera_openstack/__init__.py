@@ -1,0 +1,1 @@
+"""Caldera as a storage back end of OpenStack. See docs/openstack.md."""

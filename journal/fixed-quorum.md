@@ -1,0 +1,68 @@
+# A quorum that vacancies do not lower
+
+## Problem
+
+In 0.3.0 a commit needed a majority of the voters, and 4 copies on members of any role. With voters A to D and vacant
+members E to G, A to C could take E to G back while D was down. If A to C then returned on copies from the time of the
+vacancies, A to D won a recovery election and forked the log. Three old disks are within the fault model.
+
+## The conflict
+
+A to D must recover from a power loss without E to G, and then know only their own four disks. Three of those may be
+old. So all four must have stored something before the group commits an entry without one of them. No rule among the
+replicas gives all of:
+
+1. No fork from three old disks.
+2. Automatic recovery from a power loss while three members are long dead.
+3. Automatic progress if a voter fails before three vacated members have caught up.
+
+The manual promises the first two. The third has four members out at once, because a member counts as failed until it
+has caught up. Without any vacancy, three restarted members and one dead member wait too.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| No vacancies | Gives up 2. One dead machine would make every power loss manual. |
+| Keep 3, and let the witnesses halt the fork | That was 0.3.0. It needed an operator after three old disks. |
+| Keep 3, and let the fork abandon itself | The safety of Raft would rest on storage nodes after any 20 s outage. Not built. |
+| The quorum stays 4 voters | Chosen. It gives up 3: `status` prints `declare-lost`, now also for one failed voter. |
+
+The separate copy count, the consent of a member majority and the count of writable members are gone: the quorum implies them.
+
+## What it costs
+
+With 7 replicas and `v` vacancies, the group stops when `4 - v` further voters fail, as before. The difference is how it
+continues if those voters stay down and the vacated members return instead:
+
+| Vacancies | Voters that then fail | 0.3.0 | Now |
+|---|---|---|---|
+| 3 | 1 | Continued by itself | Waits for that voter, or for `declare-lost` |
+| 2 | 2 | Continued by itself | Waits for those voters, or for `declare-lost` |
+| 3 | 2 or 3 | Waited | The same |
+| 2 | 3 | Waited | The same |
+| 0 or 1 | Any | | The same |
+
+In both changed rows, four members were out at once. A group of 5 changes likewise with 2 vacancies and 1 failed voter.
+A group of 3 does not change. A commit still needs 4 copies, so its latency is the same.
+
+## What else had to change
+
+- After `declare-lost`, any 4 members that included the leader could commit. One declared voter and one old disk would
+  then fork the log. Every voter that was not declared lost must now store each entry: `-DREPLACE_ANY_VOTER`.
+- A declared voter that returns is required again. The model refuted a version without this, after 12 million states.
+- A damaged disk was skipped if more than a quorum had voted. With two vacancies that would never hold, so the rule now
+  counts the voters that are missing.
+
+## Checks
+
+`raft_vacancies.pml` has 5 replicas, 2 old or declared disks, 3 terms and 2 entries. With 3 entries the search did not
+finish in 500 s. The first version took 284 s for 7.8 million states. It now takes 22 s of CPU time for 4.1 million, with
+the same bounds: it stores one order of two symmetric replicas, generates only enabled steps, and checks all elections of
+the last term in one step. `-DSHRINK_QUORUM` is the rule of 0.3.0, and `-DREPLACE_WITHOUT_DECLARATION` is property 3. Both give
+counterexamples. `ThreeOldDisksFromATimeOfVacanciesCauseNoFork` runs 7 replicas, and fails with the old rule. The
+simulation has the fault `old_metadata_disks_from_vacancy`.
+
+## Limits
+
+A leader of 0.3.0 uses its own rule. Copies from a vacancy that such a leader filled can still fork.

@@ -1,0 +1,83 @@
+# An explicit owner instead of writer arbitration
+
+## Problem
+
+Release 0.3.0 gave a volume to the client that wrote last, and guessed from the age of its first write whether that write
+was stale ([writer-identity.md](writer-identity.md), [bugs/delayed-first-write.md](bugs/delayed-first-write.md)). That took
+about 1,900 lines, and caused 14 of the 36 known issues with data or guests. A duplicate start of a VM, or a journal replay
+by `mount -o ro` on another host, fenced the running guest for good.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Refuse a second client's write at once | Fails migrations: under libvirt 9.0, the source sent `DISC` 137 to 535 ms after its last flush, and the destination already runs then. |
+| libvirt's hooks mark the switchover | The destination's run before it, and the source's 1 to 2 s after `DISC`. |
+| A lock that live clients trade, as in Ceph 16's RBD | Both copies of a guest write. |
+| vhost-user-blk | A ring stops alike for a pause, a reset and a migration. A restarted back end replayed 8 stale writes. |
+| A lease with a timeout | A clock would decide who writes, and a partition would fence a running guest. |
+| **The second write waits for the owner's close, and the owner's next write fences it** | Chosen. [docs/nbd.md](../docs/nbd.md#writers) has the rule. |
+
+The costs: a dead host and a migration with bare QEMU need `volume handover`, and a first write and a close each take a Raft round.
+
+## Design
+
+- The map's epoch is the generation that commits are checked against, so the commit path is unchanged. The holder of the lease makes
+  the transitions that requests cause. A handover or a revocation ends the lease.
+- Waiters are durable. Otherwise a gateway restart would forget that the owner's next write must fence one.
+- A relay's guest is a separate instance of its client, because a duplicate start uses the same settings.
+- A direct owner that crashes sends no `DISC`. Only a client that attaches afterwards may take over. One that was already connected
+  may be a migration's destination, whose source has only lost its connection.
+
+## The write of a dead client
+
+The first version weakened P2. A direct destination sends a write and loses power, the source is resumed, writes the block and closes,
+and the delayed write then acquires the free lock.
+
+| Option | Verdict |
+|---|---|
+| At an acquisition, close the connections of earlier clients that have not written | The first version. It misses the destination, which is the later client. |
+| Close every connection that is older than another one's write | Correct, and one mechanism. But each direct migration would need `reconnect-delay`, which libvirt 9.0 cannot set, and 0.3.0 did not need it at a single gateway. |
+| Do so only if the blocks overlap | A migration would fail at random. |
+| **Prove that the connection was open after the last write of any other** | Chosen |
+
+The gateway counts writes, and each connection keeps the count of its handshake, its last write or the start of its last proof. A write
+applies only if that count is current. Every write before it was then issued while its connection was open, so none is a later one.
+The proof is the TCP acknowledgement of the reply's first byte. In a group, a load balancer or a member would acknowledge for a dead
+client, so the proof is a reconnection. Unlike in 0.3.0, no age is involved. A waiter is recorded without a proof, since it harms nobody.
+
+A wrong guess exempted relays, because they send data only after `ACQUIRE`. Spin found the counterexample: an owner's write is delayed
+across a handover to another client and one back. A dead host's `ACQUIRE` could also take the lock. The check costs a migration one delayed
+TCP acknowledgement, or one reconnection in a group.
+
+## What no server can decide
+
+**A live client's delayed first write.** The destination issues a write that no gateway receives, the source is resumed, writes and closes,
+and the write arrives. In a correct migration, the source writes and closes, and the destination then issues the same write. The cluster
+receives the same bytes in the same order, and NBD requests have no timestamp. The second history must succeed, so the first does.
+The result is still linearizable, because the write was in flight throughout. If the source writes after its arrival, the destination is fenced.
+Release 0.3.0 refused such a write of a relay by its age, which also refused valid migrations.
+
+**A direct client's resend with `--shared`.** It has the bytes of a new write of the same data, on a new connection. Dropping it would lose that write.
+
+**Two direct clients of one URI** look like one client that reconnects.
+
+## Two hangs, found by reading
+
+- A release that changed nothing in the gateway's copy returned without a message, although a handover could have made that client
+  the owner under a later epoch. Every transition without a change is now confirmed under its lease, and otherwise runs again.
+- The target of a handover that crashed before its first write stayed the owner, and a new client waited without end. Its hangup now counts like any owner's.
+
+A third gap was in the upgrade: an idle owner stayed only in the gateway's memory after the finalization, until its next write. The gateway now stores it at once.
+
+## The limit of 1,024 clients
+
+One attach for each migration or backup reaches it within years. Evicting the oldest client was rejected: the shard does not know which
+clients are in use, and the oldest may be a stopped guest's stored URI, a reader, or a writer of a shared volume. So the attach fails and names
+`detach --client`, and a released URI can be used again.
+
+## A close behind waiting data
+
+A model testing the lock killed a direct client that had 4 MiB of waiting writes. The gateway had stopped reading, so it never saw the close,
+and the writes applied when the owner closed. The liveness check had been skipped, because no other connection had written since the
+handshake. A connection whose data has waited now always needs that check. `test_dead_waiter.py` fails without it.

@@ -1,0 +1,152 @@
+#include "cli/hypervisor_settings.h"
+
+#include <boost/algorithm/string/replace.hpp>
+
+#include "cli/terminal.h"
+#include "nbd/wire.h"
+#include "relay/host.h"
+#include "relay/online_resize.h"
+#include "relay/relay_control.h"
+#include "rpc/tls_network.h"
+
+namespace caldera::cli {
+namespace {
+
+// QEMU retries its first connection for this long.
+constexpr int kOpenTimeoutSeconds = 60;
+
+constexpr uint32_t kMaxDiskIndex = 1000;
+
+// The user under which Debian's libvirt runs QEMU.
+constexpr const char* kLibvirtUser = "libvirt-qemu";
+
+std::string escape_xml_attribute(std::string text) {
+  boost::replace_all(text, "&", "&amp;");
+  boost::replace_all(text, "<", "&lt;");
+  boost::replace_all(text, "'", "&apos;");
+  return text;
+}
+
+// Returns "a" to "z", then "aa", as in the names of Linux disks.
+std::string format_disk_letters(size_t index) {
+  constexpr size_t kLetterCount = 26;
+  std::string letters;
+  for (size_t number = index + 1; number > 0; number = (number - 1) / kLetterCount) {
+    letters.insert(letters.begin(), static_cast<char>('a' + (number - 1) % kLetterCount));
+  }
+  return letters;
+}
+
+// The raw node lets resize_guest_disks() replace the NBD node.
+std::string format_qemu_arguments(const relay::RelayEndpoint& endpoint, size_t index,
+                                  bool is_read_only) {
+  const std::string_view access_option = is_read_only ? "read-only=on" : "discard=unmap";
+  const std::string options = fmt::format(
+      "driver=nbd,node-name=disk{}-nbd,server.type=unix,server.path={},export={},"
+      "reconnect-delay={},open-timeout={},{}",
+      index, boost::replace_all_copy(endpoint.socket_path, ",", ",,"), endpoint.export_name,
+      relay::kQemuReconnectDelaySeconds, kOpenTimeoutSeconds, access_option);
+  return fmt::format(
+      "-blockdev {0} -blockdev driver=raw,node-name=disk{1},file=disk{1}-nbd,{2} "
+      "-device virtio-blk-pci,drive=disk{1},physical_block_size={3}",
+      relay::quote_for_shell(options), index, access_option, nbd::kPreferredBlockSize);
+}
+
+// The element has no export name, so that it is the same on every host. libvirt 9.0 cannot make
+// QEMU wait for a relay that was killed, so the error policy pauses the guest instead.
+std::string format_libvirt_disk(const relay::RelayEndpoint& endpoint, size_t index,
+                                bool is_read_only) {
+  return fmt::format(R"(<disk type='network' device='disk'>
+  <driver name='qemu' type='raw' cache='none' discard='unmap' error_policy='stop'/>
+  <source protocol='nbd'>
+    <host transport='unix' socket='{}'/>
+  </source>
+  <blockio physical_block_size='{}'/>
+  <target dev='vd{}' bus='virtio'/>{}
+</disk>)",
+                     escape_xml_attribute(endpoint.socket_path), nbd::kPreferredBlockSize,
+                     format_disk_letters(index), is_read_only ? "\n  <readonly/>" : "");
+}
+
+bool detect_read_only(const std::string& uri, const std::string& authority_certificate) {
+  const Result<bool> is_read_only = relay::query_read_only_flag(uri, authority_certificate);
+  if (!is_read_only) {
+    print_notice(fmt::format(
+        "The settings assume a writable URI, because its gateway did not confirm its flags: {}.",
+        is_read_only.error()));
+  }
+  return is_read_only.value_or(false);
+}
+
+}  // namespace
+
+Status validate_relay_uri(const std::string& text, const std::string& authority_certificate) {
+  ASSIGN_OR_RETURN(const nbd::Uri uri, nbd::parse_uri(text));
+  RETURN_IF_ERROR(relay::Relay::from_uri(uri, /*is_read_only=*/false));
+  if (uri.uses_tls && !rpc::create_client_tls_starter(authority_certificate)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "an nbds:// URI needs --authority with the cluster's authority.crt");
+  }
+  return {};
+}
+
+void add_hypervisor_options(Command& command, HypervisorArguments& arguments) {
+  command
+      .add_optional_text("--user", arguments.user,
+                         "The user that runs QEMU (default: you, or libvirt-qemu for libvirt)")
+      .add_optional_count("--disk-index", arguments.disk_index,
+                          "The index of the first disk in its guest (default: 0, which is vda)", 0,
+                          kMaxDiskIndex);
+}
+
+Result<HypervisorSettings> HypervisorSettings::create(const GlobalOptions& options,
+                                                      const HypervisorArguments& arguments) {
+  HypervisorSettings settings;
+  settings.is_for_libvirt_ = arguments.format == "libvirt";
+  settings.first_disk_index_ = arguments.disk_index.value_or(0);
+  if (options.prints_json || (!settings.is_for_libvirt_ && arguments.format != "qemu")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid --format {:?}: expected qemu or libvirt, without --json",
+                      arguments.format.value_or(""));
+  }
+  if (arguments.user) {
+    ASSIGN_OR_RETURN(settings.socket_owner_, relay::find_user_id(*arguments.user));
+    if (geteuid() != 0 && settings.socket_owner_ != geteuid()) {
+      return make_error(ErrorCode::kPermissionDenied, "--user {} needs root", *arguments.user);
+    }
+  } else if (const Result<uid_t> id = relay::find_user_id(kLibvirtUser);
+             id && settings.is_for_libvirt_) {
+    if (geteuid() == 0) {
+      settings.socket_owner_ = *id;
+    } else {
+      print_notice("These settings are for qemu:///session. For qemu:///system, run this as root.");
+    }
+  }
+  return settings;
+}
+
+Status HypervisorSettings::start_relays_and_print(const std::vector<std::string>& uris,
+                                                  const std::string& authority_certificate,
+                                                  std::optional<bool> is_read_only) const {
+  for (const std::string& uri : uris) {
+    RETURN_IF_ERROR(validate_relay_uri(uri, authority_certificate));
+  }
+  std::vector<bool> read_only_flags(uris.size());
+  for (size_t index = 0; index < uris.size(); ++index) {
+    read_only_flags[index] =
+        is_read_only ? *is_read_only : detect_read_only(uris[index], authority_certificate);
+  }
+  ASSIGN_OR_RETURN(const FileDescriptor lock, relay::lock_relay_directory());
+  std::vector<std::string> disks;
+  for (size_t index = 0; index < uris.size(); ++index) {
+    ASSIGN_OR_RETURN(const auto endpoint,
+                     relay::add_relay_uri(uris[index], read_only_flags[index],
+                                          authority_certificate, socket_owner_));
+    disks.push_back((is_for_libvirt_ ? format_libvirt_disk : format_qemu_arguments)(
+        endpoint, first_disk_index_ + index, read_only_flags[index]));
+  }
+  print_line(fmt::format("{}", fmt::join(disks, "\n")));
+  return {};
+}
+
+}  // namespace caldera::cli

@@ -1,0 +1,44 @@
+// Disk settings under which a guest sees every fault that ends by itself as a slow disk.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/command.h"
+
+namespace caldera::cli {
+
+struct HypervisorArguments {
+  std::optional<std::string> format;
+  std::optional<std::string> user;
+  std::optional<uint32_t> disk_index;
+
+  bool is_any_set() const { return format.value_or("uri") != "uri" || user || disk_index; }
+};
+
+// Adds the options of `arguments` other than --format.
+void add_hypervisor_options(Command& command, HypervisorArguments& arguments);
+
+// Fails unless a relay can serve the URI `text`.
+Status validate_relay_uri(const std::string& text, const std::string& authority_certificate);
+
+class HypervisorSettings {
+ public:
+  // Fails unless `arguments` name the format qemu or libvirt, and a user that can own a socket.
+  static Result<HypervisorSettings> create(const GlobalOptions& options,
+                                           const HypervisorArguments& arguments);
+
+  // Makes the relays of this host serve `uris`, and prints for each a line of QEMU arguments,
+  // quoted for a shell, or a <disk> element. `authority_certificate` verifies TLS gateways. Without
+  // `is_read_only`, it asks the gateway of each URI.
+  Status start_relays_and_print(const std::vector<std::string>& uris,
+                                const std::string& authority_certificate,
+                                std::optional<bool> is_read_only = {}) const;
+
+ private:
+  bool is_for_libvirt_ = false;
+  size_t first_disk_index_ = 0;
+  std::optional<uid_t> socket_owner_;
+};
+
+}  // namespace caldera::cli

@@ -1,0 +1,296 @@
+#include "gateway/ownership_lock.h"
+
+#include <algorithm>
+
+namespace caldera {
+namespace {
+
+using Verdict = Ownership::Verdict;
+
+void end_writes(OwnershipLock::Connection& connection, ErrorCode code, std::string_view reason) {
+  if (!connection.write_error) {
+    connection.write_error = Error{code, std::string(reason)};
+  }
+}
+
+std::unexpected<Error> make_refusal(ClientInstance instance) {
+  return make_error(ErrorCode::kFenced, "client {} is not the owner", instance.client);
+}
+
+}  // namespace
+
+Task<Status> OwnershipLock::add_connection(Connection& connection) {
+  connection.serial = ++last_serial_;
+  connection.id = (volume_.get_description().epoch() << 32) + connection.serial;
+  connection.live_write_count = write_count_;
+  connections_.push_back(connection);
+  last_connected_client_ = std::max(last_connected_client_, connection.instance.client);
+  if (connection.peer == Peer::kDirect) {
+    co_return co_await record_owner_connection(connection.instance);
+  }
+  co_return Status();
+}
+
+void OwnershipLock::record_disconnect(Connection& connection) {
+  ++disconnect_count_;
+  remove_connection(connection);
+  if (can_release(connection) && !has_connection(connection.instance)) {
+    start_transition(
+        [instance = connection.instance](Ownership& state) { state.release_instance(instance); });
+  }
+}
+
+void OwnershipLock::record_hangup(Connection& connection) {
+  remove_connection(connection);
+  if (!can_release(connection)) {
+    return;
+  }
+  // Each handshake refreshes the description, so a later client has never connected.
+  const auto& clients = volume_.get_description().clients();
+  const ClientId last_client =
+      clients.empty() ? last_connected_client_ : ClientId(*clients.rbegin());
+  const ClientId min_client = connection.peer == Peer::kDirect ? last_client + 1 : ClientId();
+  start_transition([this, instance = connection.instance, min_client](Ownership& state) {
+    if (state.owner == instance && !has_connection(instance)) {
+      state.min_takeover_client = min_client;
+    }
+  });
+}
+
+void OwnershipLock::remove_connection(Connection& connection) {
+  connection.unlink();
+  volume_.notify_ownership_waiters();
+}
+
+Task<Status> OwnershipLock::identify_connection(Connection& connection, uint64_t instance_id) {
+  if (connection.has_requested_write) {
+    co_return make_error(ErrorCode::kUnsupported, "connection {} has already sent a write",
+                         connection.id);
+  }
+  connection.peer = Peer::kRelay;
+  connection.instance.id = instance_id;
+  volume_.notify_ownership_waiters();
+  CO_RETURN_IF_ERROR(co_await record_owner_connection(connection.instance));
+  co_return volume_.check_not_fenced(connection.instance);
+}
+
+Task<Status> OwnershipLock::record_owner_connection(ClientInstance instance) {
+  if (is_idle() && !volume_.get_ownership().min_takeover_client) {
+    co_return Status();
+  }
+  const Future<Status> result = start_transition([this, instance](Ownership& state) {
+    if (state.owner == instance && has_connection(instance)) {
+      state.min_takeover_client.reset();
+    }
+  });
+  co_return co_await result.wait();
+}
+
+bool OwnershipLock::is_uncontended_writer(const Connection& connection) const {
+  if (!is_exclusive()) {
+    return connection.has_written;
+  }
+  return connection.serial == writer_serial_ && is_idle() && !volume_.must_store_ownership() &&
+         volume_.get_ownership().is_uncontended_owner(connection.instance);
+}
+
+Task<Status> OwnershipLock::acquire_ownership(ConnectionPointer connection,
+                                              nbd::LivenessCheck check_liveness) {
+  if (is_exclusive()) {
+    connection->has_requested_write = true;
+    CO_RETURN_IF_ERROR(co_await wait_for_ownership(connection, std::move(check_liveness)));
+    if (std::exchange(writer_serial_, connection->serial) != connection->serial) {
+      ++term_;
+    }
+  }
+  connection->has_written = true;
+  co_return Status();
+}
+
+Task<Status> OwnershipLock::wait_for_ownership(ConnectionPointer connection,
+                                               nbd::LivenessCheck check_liveness) {
+  const auto verdict = std::make_shared<std::optional<Verdict>>();
+  while (!connection->write_error) {
+    const uint64_t notification_count = volume_.get_ownership_notification_count();
+    const Future<Status> result = start_transition([this, connection, verdict](Ownership& state) {
+      *verdict = record_write(state, *connection);
+    });
+    CO_RETURN_IF_ERROR(co_await result.wait());
+    if (connection->write_error) {
+      break;
+    }
+    if (!*verdict) {
+      const uint64_t write_count = write_count_;
+      CO_RETURN_IF_ERROR(co_await check_liveness());
+      connection->live_write_count = write_count;
+    } else if (*verdict == Verdict::kWaiting) {
+      // A close can be behind the unread data of waiting writes. A relay sends none before it owns.
+      if (connection->peer != Peer::kRelay) {
+        connection->live_write_count.reset();
+      }
+      co_await volume_.wait_for_ownership_notification(notification_count);
+    } else if (*verdict == Verdict::kRefused) {
+      co_return make_refusal(connection->instance);
+    } else if (volume_.get_ownership().owner == connection->instance) {
+      co_return Status();
+    }
+  }
+  co_return std::unexpected(*connection->write_error);
+}
+
+std::optional<Verdict> OwnershipLock::record_write(Ownership& ownership,
+                                                   const Connection& connection) {
+  const ClientInstance writer = connection.instance;
+  if (!connection.is_linked() || connection.write_error) {
+    return Verdict::kRefused;
+  }
+  if (!volume_.check_not_fenced(writer)) {
+    replace_older_connections(connection);  // A handover must not revive a copy of this write.
+    return Verdict::kRefused;
+  }
+  const std::optional<ClientInstance> owner = ownership.owner;
+  // A direct owner from before format version 4 stands for any instance of its client.
+  const bool is_owner_connected =
+      owner && std::ranges::any_of(connections_, [&](const Connection& other) {
+        return !other.write_error && other.instance.client == owner->client &&
+               (other.instance == owner || other.instance.client != writer.client);
+      });
+  Ownership next = ownership;
+  const Verdict verdict = next.record_write(writer, is_owner_connected);
+  if (connection.live_write_count == write_count_) {
+    replace_older_connections(connection);
+  } else if (verdict == Verdict::kAccepted) {
+    return std::nullopt;
+  }
+  // The delayed write of a dead guest must not fence the waiter. A relay does not resend it.
+  if (next.waiters.size() > ownership.waiters.size() && !owner->is_direct()) {
+    end_instance_writes(*owner, "another client has begun to wait");
+  }
+  ownership = std::move(next);
+  return verdict;
+}
+
+void OwnershipLock::replace_older_connections(const Connection& successor) {
+  // Besides `successor` and a connection that it replaces, there must be one that it succeeds.
+  const bool may_be_reconnection =
+      !volume_.is_first_holder() || last_serial_ - disconnect_count_ > 2;
+  for (Connection& other : connections_) {
+    if (other.instance == successor.instance && other.serial < successor.serial &&
+        !other.write_error) {
+      // A direct one may be the destination of a live migration whose source has reconnected.
+      const bool must_reconnect =
+          other.peer == Peer::kRelay || (!other.has_written && may_be_reconnection);
+      end_writes(other, must_reconnect ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied,
+                 "a newer connection of the client has sent a write");
+      volume_.notify_ownership_waiters();
+    }
+  }
+}
+
+void OwnershipLock::end_instance_writes(ClientInstance instance, std::string_view reason) {
+  for (Connection& connection : connections_) {
+    if (connection.instance == instance) {
+      end_writes(connection, ErrorCode::kUnavailable, reason);
+    }
+  }
+}
+
+Status OwnershipLock::admit_write(Connection& connection) {
+  if (connection.write_error) {
+    return std::unexpected(*connection.write_error);
+  }
+  if (is_exclusive() && (connection.serial != writer_serial_ ||
+                         volume_.get_ownership().owner != connection.instance)) {
+    RETURN_IF_ERROR(volume_.check_not_failed());
+    return make_refusal(connection.instance);
+  }
+  connection.live_write_count = ++write_count_;
+  return {};
+}
+
+Task<Status> OwnershipLock::release_instance(ClientInstance instance) {
+  if (!is_exclusive()) {
+    co_return Status();
+  }
+  end_instance_writes(instance, "the instance has been released");
+  volume_.notify_ownership_waiters();
+  const Future<Status> result =
+      start_transition([instance](Ownership& state) { state.release_instance(instance); });
+  co_return co_await result.wait();
+}
+
+void OwnershipLock::store_upgraded_ownership() {
+  if (volume_.must_store_ownership()) {
+    start_transition([](Ownership&) {});
+  }
+}
+
+void OwnershipLock::replace_connection(uint64_t id) {
+  for (Connection& connection : connections_) {
+    if (connection.id == id) {
+      end_writes(connection, ErrorCode::kUnavailable, "the client has replaced the connection");
+    }
+  }
+  ++term_;
+}
+
+bool OwnershipLock::has_connected_writer() const {
+  return std::ranges::any_of(connections_, [&](const Connection& connection) {
+    if (!may_write(connection.instance)) {
+      return false;
+    }
+    // The shard does not record which clients of a shared attachment wrote under earlier holders.
+    if (!is_exclusive()) {
+      return connection.has_written || !volume_.is_first_holder();
+    }
+    // A relay's guest may have been migrated, and not have written since.
+    return connection.peer == Peer::kRelay ||
+           (!connection.write_error && volume_.get_ownership().owner == connection.instance);
+  });
+}
+
+bool OwnershipLock::has_multiple_guests() const {
+  std::set<ClientInstance> guests;
+  for (const Connection& connection : connections_) {
+    if (connection.peer == Peer::kRelay && may_write(connection.instance)) {
+      guests.insert(connection.instance);
+    }
+  }
+  return is_exclusive() && guests.size() > 1;
+}
+
+Future<Status> OwnershipLock::start_transition(Volume::OwnershipTransition transition) {
+  Future<Status> result;
+  transitions_.spawn(run_transition(std::move(transition), result));
+  return result;
+}
+
+Task<> OwnershipLock::run_transition(Volume::OwnershipTransition transition,
+                                     Future<Status> result) {
+  const Semaphore::Permit permit = co_await transition_lock_.acquire();
+  result.set_value(co_await volume_.update_ownership(std::move(transition)));
+}
+
+// A replaced connection does not count, because its peer may be gone without a close.
+bool OwnershipLock::has_connection(ClientInstance instance) const {
+  return std::ranges::any_of(connections_, [instance](const Connection& connection) {
+    return connection.instance == instance && !connection.write_error;
+  });
+}
+
+// Whether the close of `connection` can tell that its instance has ended.
+bool OwnershipLock::can_release(const Connection& connection) const {
+  return is_exclusive() && connection.peer != Peer::kRelay && !connection.write_error &&
+         !volume_.is_read_only(connection.instance.client);
+}
+
+bool OwnershipLock::may_write(ClientInstance instance) const {
+  return !volume_.is_read_only(instance.client) && volume_.check_not_fenced(instance);
+}
+
+bool OwnershipLock::is_exclusive() const {
+  return !volume_.get_description().is_shared() &&
+         !volume_.get_description().has_snapshot_version();
+}
+
+}  // namespace caldera

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "gateway/volume.h"
+#include "nbd/block_device.h"
+#include "runtime/future.h"
+
+namespace caldera {
+
+// Decides which connection of an attachment may write. It turns the requests and closes of the
+// connections into transitions of the volume's Ownership, which decides between instances. Among
+// the connections of one instance, the newest that has sent a write replaces the older ones,
+// because those may be dead and their requests delayed.
+//
+// For the same reason, a write follows one of another connection only if its own connection was
+// still open after that one.
+//
+// A shared attachment has no owner, and only replace_connection() ends the writes of a connection.
+class OwnershipLock {
+ public:
+  enum class Peer {
+    kDirect,
+    kUnidentifiedRelay,  // Release 0.3.0 never identifies its instance, and sends no DISC.
+    kRelay,
+  };
+
+  struct Connection : ListHook {
+    ClientInstance instance;
+    Peer peer = Peer::kDirect;
+    uint64_t serial = 0;  // Higher for a newer connection.
+    uint64_t id = 0;      // Unique among all holders of the attachment.
+    // The peer was alive after this many writes to the volume. Absent once its data has waited.
+    std::optional<uint64_t> live_write_count;
+    bool has_requested_write = false;
+    bool has_written = false;
+    std::optional<Error> write_error;  // The result of all of its further writes.
+  };
+  using ConnectionPointer = std::shared_ptr<Connection>;
+
+  explicit OwnershipLock(Volume& volume) : volume_(volume) {}
+
+  Task<Status> add_connection(Connection& connection);
+
+  // Each of these removes `connection`: its client has sent DISC, its peer has closed it without
+  // DISC, or it has ended for another reason.
+  void record_disconnect(Connection& connection);
+  void record_hangup(Connection& connection);
+  void remove_connection(Connection& connection);
+
+  // Fails with kFenced if that instance is fenced.
+  Task<Status> identify_connection(Connection& connection, uint64_t instance_id);
+
+  // Whether a write of `connection` needs no acquire_ownership(). False during each transition, so
+  // that a write which follows another instance's is not acknowledged before that one is fenced.
+  bool is_uncontended_writer(const Connection& connection) const;
+
+  // Call when a write has arrived. Waits until the connection's instance is the owner.
+  Task<Status> acquire_ownership(ConnectionPointer connection, nbd::LivenessCheck check_liveness);
+
+  // Counts a write that has passed one of the above, unless it may not start. kFenced: its instance
+  // is fenced. kPermissionDenied: its connection is replaced. kUnavailable: the client must resend
+  // it on a new connection, which shows that it is alive.
+  Status admit_write(Connection& connection);
+
+  // Ends the writes of the connections of `instance`, and returns once the release is durable.
+  Task<Status> release_instance(ClientInstance instance);
+
+  // Starts to store the changes from before format version 4, if the shard now accepts them.
+  void store_upgraded_ownership();
+
+  // For a shared attachment: ends the writes of the connection with `id`, which its client has
+  // replaced. Those in progress precede all later ones, also if that connection has closed.
+  void replace_connection(uint64_t id);
+
+  // Whether an open connection belongs to the owner, or to a relay's guest that is not fenced.
+  bool has_connected_writer() const;
+
+  // Whether relays have connections of several instances that may write an exclusive attachment.
+  bool has_multiple_guests() const;
+
+  // Increases whenever the writing connection changes, or one is replaced.
+  uint64_t get_term() const { return term_; }
+
+  bool is_idle() const { return transitions_.empty(); }
+  Task<> wait_until_idle() { return transitions_.join(); }
+
+ private:
+  Future<Status> start_transition(Volume::OwnershipTransition transition);
+  Task<> run_transition(Volume::OwnershipTransition transition, Future<Status> result);
+  Task<Status> wait_for_ownership(ConnectionPointer connection, nbd::LivenessCheck check_liveness);
+  // Returns nothing, and changes nothing, if only a liveness check is missing for kAccepted.
+  std::optional<Ownership::Verdict> record_write(Ownership& ownership,
+                                                 const Connection& connection);
+  Task<Status> record_owner_connection(ClientInstance instance);
+  void replace_older_connections(const Connection& successor);
+  void end_instance_writes(ClientInstance instance, std::string_view reason);
+  bool has_connection(ClientInstance instance) const;
+  bool can_release(const Connection& connection) const;
+  bool may_write(ClientInstance instance) const;
+  bool is_exclusive() const;
+
+  Volume& volume_;
+  IntrusiveList<Connection> connections_;
+  ClientId last_connected_client_;
+  uint64_t last_serial_ = 0;
+  uint64_t disconnect_count_ = 0;
+  uint64_t writer_serial_ = 0;
+  uint64_t write_count_ = 0;
+  uint64_t term_ = 0;
+  Semaphore transition_lock_{1};
+  TaskScope transitions_;  // A transition outlives its connection, so its outcome is always known.
+};
+
+}  // namespace caldera

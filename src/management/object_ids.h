@@ -1,0 +1,21 @@
+// The public identifiers of volumes and snapshots. Unlike a name, one never passes to another
+// object.
+#pragma once
+
+#include <string>
+
+#include "management/context.h"
+#include "management/names.h"
+#include "protocol/volume.pb.h"
+
+namespace caldera::management {
+
+std::string format_volume_id(uint64_t volume);
+std::string format_snapshot_id(const proto::SnapshotInfo& snapshot);
+
+// Both fail with kNotFound unless the name refers to the object with `expected_id`. `context` must
+// have an attempt, whose index keeps that reference for the operation that follows.
+Task<Status> check_volume_id(Context context, std::string volume, std::string expected_id);
+Task<Status> check_snapshot_id(Context context, SnapshotName name, std::string expected_id);
+
+}  // namespace caldera::management

@@ -1,0 +1,153 @@
+#include "management/recovery/metadata_backup.h"
+
+#include "base/checksum.h"
+#include "base/protobuf.h"
+#include "management/recovery/history_status.h"
+#include "metadata/cluster/cluster_state_machine.h"
+#include "metadata/recovery/recovery_methods.h"
+#include "metadata/shard/shard_state_machine.h"
+
+namespace caldera::management {
+namespace {
+
+using Manifest = proto::MetadataBackupManifest;
+
+constexpr std::array<char, 8> kMagic{'C', 'A', 'L', 'D', 'M', 'E', 'T', 'A'};
+
+struct Trailer {
+  uint64_t manifest_size = 0;
+  uint32_t manifest_checksum = 0;
+  FormatVersion format_version = kFormatVersion2;
+  std::array<char, 8> magic = kMagic;
+};
+
+Task<Result<std::vector<std::string>>> transfer_state(Context context, ShardId group) {
+  std::vector<std::string> pieces;
+  proto::ReadGroupStateRequest request;
+  request.set_transfer_id(context.cluster.get_runtime().random());
+  while (true) {
+    CO_ASSIGN_OR_RETURN(
+        auto page, co_await context.cluster.call_group(group, methods::kReadGroupState, request,
+                                                       context.get_retry_options()));
+    if (page.pieces().empty()) {
+      co_return pieces;
+    }
+    std::ranges::move(*page.mutable_pieces(), std::back_inserter(pieces));
+    request.set_page_index(request.page_index() + 1);
+  }
+}
+
+// A scheduled backup must not replace a good one with the state that a disaster has left.
+Task<Status> check_group_intact(Context context, proto::GroupLayout layout) {
+  CO_ASSIGN_OR_RETURN(const auto history, co_await load_history_status(context, layout));
+  if (history.state() != proto::HistoryStatus::STATE_CURRENT ||
+      history.phase() == proto::RECOVERY_PHASE_RECONCILING) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "metadata group {} is not known to be current: see 'caldera status'",
+                         layout.id());
+  }
+  co_return Status();
+}
+
+Task<Result<std::vector<std::string>>> read_group_state(Context context,
+                                                        proto::GroupLayout layout) {
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await check_group_intact(context, layout));
+    auto pieces = co_await transfer_state(context, ShardId(layout.id()));
+    if (!has_error(pieces, ErrorCode::kConflict)) {
+      co_return pieces;
+    }
+  }
+}
+
+// The result lacks the sizes and the checksums.
+Result<Manifest::Group> verify_group(ShardId id, const std::vector<std::string_view>& pieces,
+                                     size_t shard_count) {
+  Manifest::Group group;
+  if (id != ShardId()) {
+    ShardStateMachine machine(id);
+    RETURN_IF_ERROR(load_group_state(machine, pieces));
+    group.set_position(machine.get_state().history.get_position());
+    group.set_volume_count(machine.get_state().volumes.size());
+    return group;
+  }
+  ClusterStateMachine machine;
+  RETURN_IF_ERROR(load_group_state(machine, pieces));
+  const ClusterState& state = machine.get_state();
+  if (state.shards.size() != shard_count) {
+    return make_error(ErrorCode::kCorrupt, "the backup has {} shards, but its cluster group has {}",
+                      shard_count, state.shards.size());
+  }
+  group.set_position(state.history.get_position());
+  group.set_volume_count(state.directory.get_volumes().size());
+  return group;
+}
+
+}  // namespace
+
+Task<Status> back_up_metadata(Context context, BackupSink sink) {
+  Manifest manifest;
+  manifest.set_start_time_ms(get_wall_time().time_since_epoch() / 1ms);
+  CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(get_time() + context.query_timeout));
+  manifest.set_cluster_uuid(context.cluster.get_cluster_uuid());
+  const std::vector<proto::GroupLayout> layouts = context.cluster.get_group_layouts();
+  for (const proto::GroupLayout& layout : layouts) {
+    CO_ASSIGN_OR_RETURN(const auto pieces, co_await read_group_state(context, layout));
+    Manifest::Group& group = *manifest.add_groups();
+    CO_ASSIGN_OR_RETURN(group, verify_group(ShardId(layout.id()), {pieces.begin(), pieces.end()},
+                                            layouts.size() - 1));
+    for (const std::string& piece : pieces) {
+      group.add_piece_sizes(piece.size());
+      group.add_piece_checksums(compute_checksum(to_bytes(piece)));
+      CO_RETURN_IF_ERROR(sink(piece));
+    }
+  }
+  std::string end = manifest.SerializeAsString();
+  append_record(end, Trailer{end.size(), compute_checksum(to_bytes(end))});
+  co_return sink(end);
+}
+
+Result<MetadataBackup> parse_metadata_backup(std::string_view file) {
+  if (file.size() < sizeof(Trailer) || !file.ends_with(std::string_view(kMagic))) {
+    return make_error(ErrorCode::kCorrupt, "the file is no metadata backup, or is truncated");
+  }
+  const auto trailer = load_record<Trailer>(to_bytes(file).last(sizeof(Trailer)));
+  file.remove_suffix(sizeof(Trailer));
+  RETURN_IF_ERROR(check_format_supported(trailer.format_version, "the metadata backup"));
+  const ByteSpan manifest = to_bytes(file).last(std::min(trailer.manifest_size, file.size()));
+  if (compute_checksum(manifest) != trailer.manifest_checksum) {
+    return make_error(ErrorCode::kCorrupt, "the manifest of the metadata backup is damaged");
+  }
+  file.remove_suffix(manifest.size());
+  MetadataBackup backup;
+  RETURN_IF_ERROR(parse_message(manifest, backup.manifest));
+  for (const Manifest::Group& group : backup.manifest.groups()) {
+    std::vector<std::string_view>& pieces = backup.pieces.emplace_back();
+    for (int index = 0; index < group.piece_sizes_size(); ++index) {
+      const std::string_view piece = pieces.emplace_back(file.substr(0, group.piece_sizes(index)));
+      file.remove_prefix(piece.size());
+      if (index >= group.piece_checksums_size() ||
+          compute_checksum(to_bytes(piece)) != group.piece_checksums(index)) {
+        return make_error(ErrorCode::kCorrupt, "the metadata backup is damaged: group={} piece={}",
+                          backup.pieces.size() - 1, index);
+      }
+    }
+  }
+  if (!file.empty() || backup.pieces.empty()) {
+    return make_error(ErrorCode::kCorrupt, "the metadata backup does not match its manifest");
+  }
+  return backup;
+}
+
+Status verify_metadata_backup(const MetadataBackup& backup) {
+  for (uint32_t group = 0; group < backup.pieces.size(); ++group) {
+    RETURN_IF_ERROR(verify_group(ShardId(group), backup.pieces[group], backup.pieces.size() - 1));
+  }
+  return {};
+}
+
+Status load_group_state(raft::StateMachine& machine, const std::vector<std::string_view>& pieces) {
+  return raft::restore_state_machine(machine, {pieces.begin(), pieces.end()});
+}
+
+}  // namespace caldera::management

@@ -1,0 +1,1 @@
+add_caldera_module(os caldera_runtime)

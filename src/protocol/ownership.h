@@ -1,0 +1,72 @@
+// The lock that decides which client writes an exclusive attachment. The holder of the attachment
+// lease applies the transitions that NBD requests cause, and the shard those of an operator. See
+// "Writers" in docs/nbd.md.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "protocol/export_name.h"
+
+namespace caldera {
+namespace proto {
+class Ownership;
+}
+
+// One guest process behind a relay, or with `id` 0 all direct connections of `client`.
+struct ClientInstance {
+  ClientId client;
+  uint64_t id = 0;
+
+  bool is_direct() const { return id == 0; }
+  auto operator<=>(const ClientInstance&) const = default;
+};
+
+struct Ownership {
+  // Of `waiters` and `fenced` together. No record is evicted, so a transition fails at the limit.
+  static constexpr size_t kMaxRecordCount = 2048;
+
+  enum class Verdict { kAccepted, kWaiting, kRefused };
+
+  // Before format version 4, the shard stored only the last writer, which may have closed.
+  static Ownership from_legacy_writer(std::optional<ClientId> writer);
+
+  // Applies a write that `writer` has issued. No client takes over if `is_owner_connected`.
+  Verdict record_write(ClientInstance writer, bool is_owner_connected);
+
+  // Whether record_write() would accept `writer`, and change nothing.
+  bool is_uncontended_owner(ClientInstance writer) const {
+    return owner == writer && waiters.empty() && !is_owner_designated && !min_takeover_client;
+  }
+
+  // `instance` has closed, and resends none of its writes.
+  void release_instance(ClientInstance instance);
+
+  Status hand_over(ClientId client);
+  void remove_client(ClientId client);
+
+  // Whether the invariants hold: above all, no instance has two states.
+  bool is_valid() const;
+
+  bool operator==(const Ownership&) const = default;
+
+  uint64_t revision = 0;  // Increases with each stored change, so a late copy of one has no effect.
+  std::optional<ClientInstance> owner;
+  bool is_owner_designated = false;  // By a handover, and no instance of its client has written.
+  // Set while a direct owner is disconnected. This client and all later ones may take over.
+  std::optional<ClientId> min_takeover_client;
+  std::vector<ClientInstance> waiters;  // In the order of their first writes.
+  std::set<ClientInstance> fenced;
+
+ private:
+  bool is_full() const { return waiters.size() + fenced.size() >= kMaxRecordCount; }
+  bool may_take_over(ClientInstance writer) const;
+  void fence_owner();
+  void set_owner(std::optional<ClientInstance> instance);
+};
+
+proto::Ownership to_proto(const Ownership& ownership);
+Ownership from_proto(const proto::Ownership& message);
+
+}  // namespace caldera

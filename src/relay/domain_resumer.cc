@@ -1,0 +1,82 @@
+#include "relay/domain_resumer.h"
+
+#include <algorithm>
+#include <sstream>
+
+#include "base/log.h"
+#include "relay/host.h"
+
+namespace caldera::relay {
+namespace {
+
+constexpr Duration kPollInterval = 1s;
+// A request can still fail while QEMU reconnects. Later errors have other causes.
+constexpr int kPollCountAfterReconnection = 5;
+
+Result<std::string> run_virsh(std::vector<std::string> arguments) {
+  arguments.insert(arguments.begin(), {"env", "LC_ALL=C", "virsh"});
+  return run_program(arguments);
+}
+
+// Returns the UUIDs of the active domains that use `socket_path`.
+Result<std::vector<std::string>> find_domains(const std::string& socket_path) {
+  ASSIGN_OR_RETURN(const std::string list, run_virsh({"list", "--uuid"}));
+  std::vector<std::string> uuids;
+  std::istringstream lines(list);
+  for (std::string uuid; lines >> uuid;) {
+    ASSIGN_OR_RETURN(const std::string xml, run_virsh({"dumpxml", "--domain", uuid}));
+    if (xml.contains(socket_path)) {
+      uuids.push_back(uuid);
+    }
+  }
+  return uuids;
+}
+
+// Whether the domain has an I/O error only on other disks than those of `socket_path`.
+Result<bool> is_paused_by_other_disk(const std::string& uuid, const std::string& socket_path) {
+  ASSIGN_OR_RETURN(const std::string xml, run_virsh({"dumpxml", "--domain", uuid}));
+  ASSIGN_OR_RETURN(const std::string errors, run_virsh({"domblkerror", "--domain", uuid}));
+  for (size_t offset = xml.find(socket_path); offset != std::string::npos;
+       offset = xml.find(socket_path, offset + 1)) {
+    const size_t start = xml.find('\'', xml.find("<target dev=", offset)) + 1;
+    if (errors.contains(xml.substr(start, xml.find('\'', start) - start) + ":")) {
+      return false;
+    }
+  }
+  return xml.contains(socket_path) && errors.contains(':');
+}
+
+Status resume_after_io_error(const std::string& uuid, const std::string& socket_path) {
+  ASSIGN_OR_RETURN(const std::string state, run_virsh({"domstate", "--reason", "--domain", uuid}));
+  if (state.starts_with("paused (I/O error)") &&
+      !is_paused_by_other_disk(uuid, socket_path).value_or(false)) {
+    RETURN_IF_ERROR(run_virsh({"resume", "--domain", uuid}));
+    log_info("libvirt domain resumed", {{"uuid", uuid}});
+  }
+  return {};
+}
+
+// A call of virsh fails while libvirtd is down, or after a domain has stopped.
+void resume_until_reconnection(const std::stop_token& stop_token, const std::string& socket_path,
+                               const std::atomic<bool>& has_reconnected) {
+  Result<std::vector<std::string>> uuids = find_domains(socket_path);
+  const auto poll_domain = [&](const std::string& uuid) {
+    return resume_after_io_error(uuid, socket_path).has_value();
+  };
+  for (int count = 0; count < kPollCountAfterReconnection && !stop_token.stop_requested() &&
+                      !(uuids && uuids->empty());) {
+    const bool has_succeeded = uuids && std::ranges::all_of(*uuids, poll_domain);
+    count += has_succeeded && has_reconnected ? 1 : 0;
+    std::this_thread::sleep_for(kPollInterval);
+    if (!has_succeeded) {
+      uuids = find_domains(socket_path);
+    }
+  }
+}
+
+}  // namespace
+
+DomainResumer::DomainResumer(const std::string& socket_path)
+    : thread_(resume_until_reconnection, socket_path, std::cref(has_reconnected_)) {}
+
+}  // namespace caldera::relay

@@ -1,0 +1,230 @@
+#include "relay/kernel_device.h"
+
+#include <fcntl.h>
+#include <linux/nbd-netlink.h>
+#include <linux/nbd.h>
+#include <netlink/genl/ctrl.h>
+#include <netlink/genl/genl.h>
+
+#include <charconv>
+#include <thread>
+
+#include "nbd/wire.h"
+#include "os/files.h"
+#include "relay/host.h"
+
+namespace caldera::relay {
+namespace {
+
+constexpr std::string_view kDeviceNamePrefix = "nbd";
+constexpr uint64_t kSectorSize = 512;
+constexpr Duration kRemovalPollInterval = 10ms;
+
+// The kernel has no value for an unlimited wait.
+constexpr uint64_t kReconnectionTimeoutSeconds = std::chrono::years(100) / 1s;
+
+// Holds a full queue of requests of the default maximum size. A send that blocks delays its
+// submitter, and before Linux 6.14 a signal during one can break the connection.
+constexpr int kSendBufferSize = 32 * kMiB;
+
+std::string format_device_name(uint32_t index) {
+  return fmt::format("{}{}", kDeviceNamePrefix, index);
+}
+
+// Returns an empty string if the attribute does not exist.
+std::string read_attribute(const std::string& device_name, const char* attribute) {
+  const std::string text =
+      read_file(fmt::format("/sys/block/{}/{}", device_name, attribute)).value_or("");
+  return text.substr(0, text.find('\n'));
+}
+
+template <typename Number>
+std::optional<Number> parse_number(std::string_view text) {
+  Number number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  return error == std::errc() && end == text.end() ? std::optional(number) : std::nullopt;
+}
+
+int store_reply_index(nl_msg* reply, void* index) {
+  if (const nlattr* const attribute =
+          nlmsg_find_attr(nlmsg_hdr(reply), GENL_HDRLEN, NBD_ATTR_INDEX)) {
+    *static_cast<uint32_t*>(index) = nla_get_u32(attribute);
+  }
+  return NL_OK;
+}
+
+}  // namespace
+
+class KernelDevice::Request {
+ public:
+  explicit Request(uint8_t command) {
+    CALDERA_ASSERT(message_ && genlmsg_put(message_.get(), NL_AUTO_PORT, NL_AUTO_SEQ, 0, 0, 0,
+                                           command, NBD_GENL_VERSION) != nullptr);
+  }
+
+  template <std::integral Number>
+  Request& add_number(int attribute, Number value) {
+    return add_bytes(attribute, &value, sizeof(value));
+  }
+
+  Request& add_backend(const std::string& backend) {
+    return add_bytes(NBD_ATTR_BACKEND_IDENTIFIER, backend.c_str(), backend.size() + 1);
+  }
+
+  Request& add_socket(const FileDescriptor& socket) {
+    setsockopt(socket.get_value(), SOL_SOCKET, SO_SNDBUFFORCE, &kSendBufferSize,
+               sizeof(kSendBufferSize));
+    nlattr* const list = nla_nest_start(message_.get(), NBD_ATTR_SOCKETS);
+    nlattr* const item = nla_nest_start(message_.get(), NBD_SOCK_ITEM);
+    add_number<uint32_t>(NBD_SOCK_FD, socket.get_value());
+    nla_nest_end(message_.get(), item);
+    nla_nest_end(message_.get(), list);
+    return *this;
+  }
+
+  // `operation` completes "cannot" in an error. `reply_index` is for NBD_CMD_CONNECT.
+  Status send_message(std::string_view operation, uint32_t* reply_index = nullptr) {
+    const std::unique_ptr<nl_sock, decltype(&nl_socket_free)> socket(nl_socket_alloc(),
+                                                                     nl_socket_free);
+    int result = socket ? genl_connect(socket.get()) : -NLE_NOMEM;
+    if (result >= 0) {
+      result = genl_ctrl_resolve(socket.get(), NBD_GENL_FAMILY_NAME);
+    }
+    if (result >= 0) {
+      nlmsg_hdr(message_.get())->nlmsg_type = result;
+      if (reply_index != nullptr) {
+        nl_socket_modify_cb(socket.get(), NL_CB_VALID, NL_CB_CUSTOM, store_reply_index,
+                            reply_index);
+      }
+      result = nl_send_auto(socket.get(), message_.get());
+    }
+    if (result >= 0) {
+      result = nl_wait_for_ack(socket.get());
+    }
+    if (result < 0) {
+      return make_error(ErrorCode::kIo, "cannot {}: {}", operation, nl_geterror(result));
+    }
+    return {};
+  }
+
+ private:
+  Request& add_bytes(int attribute, const void* bytes, size_t size) {
+    CALDERA_ASSERT(nla_put(message_.get(), attribute, size, bytes) == 0);
+    return *this;
+  }
+
+  std::unique_ptr<nl_msg, decltype(&nlmsg_free)> message_{nlmsg_alloc(), nlmsg_free};
+};
+
+Status load_nbd_driver() {
+  if (!is_present("/sys/module/nbd") && !run_program({"modprobe", "nbd"})) {
+    return make_error(ErrorCode::kUnsupported, "cannot load the kernel module nbd");
+  }
+  return {};
+}
+
+// An acknowledged write is durable, so the device has no write cache, and gets no flushes.
+Result<KernelDevice> KernelDevice::create(std::string backend, const FileDescriptor& socket,
+                                          uint64_t size_bytes, bool is_read_only) {
+  const uint64_t flags =
+      nbd::kExportHasFlags |
+      (is_read_only ? nbd::kExportReadOnly : nbd::kExportSendTrim | nbd::kExportSendWriteZeroes);
+  uint32_t index = 0;
+  RETURN_IF_ERROR(Request(NBD_CMD_CONNECT)
+                      .add_backend(backend)
+                      .add_socket(socket)
+                      .add_number(NBD_ATTR_SIZE_BYTES, size_bytes)
+                      .add_number(NBD_ATTR_BLOCK_SIZE_BYTES, kSectorSize)
+                      .add_number(NBD_ATTR_SERVER_FLAGS, flags)
+                      .add_number(NBD_ATTR_TIMEOUT, uint64_t{0})
+                      .add_number(NBD_ATTR_DEAD_CONN_TIMEOUT, kReconnectionTimeoutSeconds)
+                      .send_message("create an NBD device", &index));
+  KernelDevice device(index, std::move(backend));
+  if (!device.is_present()) {
+    std::ignore = Request(NBD_CMD_DISCONNECT).add_number(NBD_ATTR_INDEX, index).send_message("");
+    return make_error(ErrorCode::kUnsupported, "a mapped device needs Linux 5.14, and /sys");
+  }
+  return device;
+}
+
+std::optional<KernelDevice> KernelDevice::find_by_backend(const std::string& backend) {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/sys/block", error)) {
+    const std::string name = entry.path().filename();
+    if (name.starts_with(kDeviceNamePrefix) && read_attribute(name, "backend") == backend) {
+      return parse_number<uint32_t>(name.substr(kDeviceNamePrefix.size()))
+          .transform([&](uint32_t index) { return KernelDevice(index, backend); });
+    }
+  }
+  return std::nullopt;
+}
+
+bool KernelDevice::has_backend(const std::filesystem::path& path) {
+  return !read_attribute(path.filename(), "backend").empty();
+}
+
+std::filesystem::path KernelDevice::get_path() const {
+  return "/dev/" + format_device_name(index_);
+}
+
+bool KernelDevice::is_present() const {
+  return read_attribute(format_device_name(index_), "backend") == backend_;
+}
+
+Result<uint64_t> KernelDevice::read_size() const {
+  const auto sector_count =
+      parse_number<uint64_t>(read_attribute(format_device_name(index_), "size"));
+  if (!sector_count) {
+    return make_error(ErrorCode::kIo, "cannot read the size of {}", get_path().string());
+  }
+  return *sector_count * kSectorSize;
+}
+
+Status KernelDevice::set_size(uint64_t size_bytes) const {
+  return make_request(NBD_CMD_RECONFIGURE)
+      .add_number(NBD_ATTR_SIZE_BYTES, size_bytes)
+      .send_message("resize " + get_path().string());
+}
+
+Status KernelDevice::replace_socket(const FileDescriptor& socket) const {
+  return make_request(NBD_CMD_RECONFIGURE)
+      .add_socket(socket)
+      .send_message("reconnect " + get_path().string());
+}
+
+// Only the kernel knows whether a device is open: O_EXCL detects a mount, but not QEMU. So the
+// device is told to remove itself at its last close, and is then opened and closed.
+Status KernelDevice::remove_if_unused(Duration timeout) const {
+  RETURN_IF_ERROR(set_removal_at_last_close(true));
+  std::ignore = open_file(get_path(), O_RDONLY);
+  for (Duration elapsed{}; is_present() && elapsed < timeout; elapsed += kRemovalPollInterval) {
+    std::this_thread::sleep_for(kRemovalPollInterval);
+  }
+  if (!is_present()) {
+    return {};
+  }
+  // This fails if the last close has just disconnected the device.
+  if (const Status status = set_removal_at_last_close(false); !status) {
+    return is_present() ? status : Status();
+  }
+  return make_error(ErrorCode::kConflict, "{} is in use", get_path().string());
+}
+
+Status KernelDevice::disconnect() const {
+  return make_request(NBD_CMD_DISCONNECT).send_message("disconnect " + get_path().string());
+}
+
+// The kernel refuses to reconfigure a device that has another backend.
+KernelDevice::Request KernelDevice::make_request(uint8_t command) const {
+  Request request(command);
+  request.add_number(NBD_ATTR_INDEX, index_).add_backend(backend_);
+  return request;
+}
+
+Status KernelDevice::set_removal_at_last_close(bool is_enabled) const {
+  return make_request(NBD_CMD_RECONFIGURE)
+      .add_number<uint64_t>(NBD_ATTR_CLIENT_FLAGS, is_enabled ? NBD_CFLAG_DISCONNECT_ON_CLOSE : 0)
+      .send_message("reconfigure " + get_path().string());
+}
+
+}  // namespace caldera::relay

@@ -1,0 +1,469 @@
+#include "relay/relay.h"
+
+#include "base/log.h"
+#include "nbd/transmission.h"
+
+namespace caldera::relay {
+namespace {
+
+// A guest can start during a failover, but its start does not hang during a longer outage.
+constexpr Duration kOpenTimeout = 60s;
+constexpr Duration kRetryDelay = 1s;
+constexpr Duration kSizeRefreshInterval = 2s;
+
+// Fails every request. The kernel would wait for another connection if this one were closed.
+class RevokedDevice final : public nbd::BlockDevice {
+ public:
+  explicit RevokedDevice(Error error) : error_(std::move(error)) {}
+
+  const nbd::DeviceInfo& get_info() const override { return info_; }
+  void start_read(nbd::Operation operation) override { operation.fail(error_); }
+  void start_write(nbd::Operation operation, Buffer /*data*/) override { operation.fail(error_); }
+
+  Task<Result<std::vector<nbd::AllocationExtent>>> get_allocation(uint64_t /*offset*/,
+                                                                  uint64_t /*length*/) override {
+    co_return std::unexpected(error_);
+  }
+
+ private:
+  Error error_;
+  nbd::DeviceInfo info_{.size_bytes = INT64_MAX};
+};
+
+// Only the limits of the connection apply, so a client that is paused is never disconnected.
+Task<Status> serve_device(Stream& stream, nbd::BlockDevice& device, ConnectionSettings settings) {
+  nbd::Transmission transmission(stream, device,
+                                 {.has_structured_replies = settings.has_structured_replies,
+                                  .has_allocation_context = settings.has_allocation_context},
+                                 {.memory = std::make_shared<nbd::MemoryBudget>(kTiB)});
+  co_return co_await transmission.serve_requests();
+}
+
+}  // namespace
+
+// One connection of a guest. It has its own connection to the gateway.
+class RelayServer::GuestDevice final : public nbd::BlockDevice {
+ public:
+  GuestDevice(RelayServer& relay, Guest guest) : relay_(relay), guest_(guest) {
+    CALDERA_ASSERT(!guest_->is_closed);
+    ++guest_->device_count;
+  }
+
+  ~GuestDevice() override {
+    tasks_.cancel_all();  // No write may be resent after the release.
+    --guest_->device_count;
+    if (is_transmitting_) {
+      guest_->is_connected = --guest_->connection_count > 0;
+      guest_->lost_connection_count += may_reconnect() ? 1 : 0;
+    }
+    relay_.update_guest(guest_);
+  }
+
+  Task<Status> connect_to_gateway() {
+    CO_ASSIGN_OR_RETURN(client_, co_await open_client(/*queries_allocation=*/false));
+    info_ = {.size_bytes = client_->get_size(),
+             .is_read_only = client_->has_flag(nbd::kExportReadOnly),
+             .allows_multiple_connections = client_->has_flag(nbd::kExportCanMultiConn)};
+    tasks_.spawn(client_->maintain_connection());  // A detach then needs --force.
+    co_return Status();
+  }
+
+  // Refuses a connection that would leave a guest with failing requests. Its start, its migration
+  // or its resize then fails instead.
+  Status check_new_connection() const {
+    if (client_->is_fenced() && guest_->connection_count + guest_->lost_connection_count == 0) {
+      return make_error(ErrorCode::kPermissionDenied,
+                        "the client of these settings is fenced: run 'caldera volume attach' again "
+                        "for this host");
+    }
+    if (client_->has_multiple_guests() && guest_->connection_count > 0 &&
+        guest_->size_bytes < info_.size_bytes) {
+      return make_error(ErrorCode::kPermissionDenied,
+                        "the destination of a migration is connected, and would keep size {}",
+                        guest_->size_bytes);
+    }
+    return {};
+  }
+
+  void register_connection() {
+    is_transmitting_ = guest_->is_connected = true;
+    ++guest_->connection_count;
+    guest_->lost_connection_count -= guest_->lost_connection_count > 0 ? 1 : 0;
+    relay_.update_guest(guest_);
+  }
+
+  void set_connection(GuestConnection connection) {
+    stream_ = &connection.stream;
+    write_ids_ = connection.write_ids;
+    if (write_ids_ != nullptr && client_) {
+      write_ids_->set_sender(sender_);
+    } else if (write_ids_ != nullptr) {
+      sender_ = write_ids_->get_sender();
+    }
+  }
+
+  Task<Status> serve_requests(ConnectionSettings settings) {
+    if (guest_->is_device()) {
+      tasks_.spawn(follow_volume_size());
+    }
+    co_return co_await serve_device(*stream_, *this, settings);
+  }
+
+  uint64_t get_instance_id() const { return guest_->instance_id; }
+  const nbd::DeviceInfo& get_info() const override { return info_; }
+
+  Task<Status> begin_transmission(bool /*is_relay*/) override {
+    guest_->size_bytes = info_.size_bytes;
+    follows_lost_connection_ = guest_->lost_connection_count > 0;
+    register_connection();
+    co_return Status();
+  }
+
+  void record_disconnect() override { has_disconnected_ = true; }
+
+  void start_read(nbd::Operation operation) override {
+    tasks_.spawn(run_read(std::move(operation)));
+  }
+
+  void start_write(nbd::Operation operation, Buffer data) override {
+    tasks_.spawn(run_write(std::move(operation), std::move(data)));
+  }
+
+  Task<Result<std::vector<nbd::AllocationExtent>>> get_allocation(uint64_t offset,
+                                                                  uint64_t length) override {
+    if (const Semaphore::Permit lock = co_await allocation_client_lock_.acquire();
+        !allocation_client_) {
+      Result<std::unique_ptr<nbd::ReconnectingClient>> client;
+      do {
+        client = co_await open_client(/*queries_allocation=*/true);
+      } while (has_error(client, ErrorCode::kUnavailable));
+      CO_ASSIGN_OR_RETURN(allocation_client_, std::move(client));
+    }
+    CO_ASSIGN_OR_RETURN(const Buffer reply, co_await allocation_client_->call(
+                                                nbd::Command::kBlockStatus, offset, length));
+    std::vector<nbd::AllocationExtent> extents;
+    for (ByteSpan bytes = reply.get_bytes(); bytes.size() >= sizeof(nbd::ExtentDescriptor);
+         bytes = bytes.subspan(sizeof(nbd::ExtentDescriptor))) {
+      const auto extent = load_record<nbd::ExtentDescriptor>(bytes);
+      extents.push_back({extent.length, (extent.flags & nbd::kExtentZero) == 0});
+    }
+    if (extents.empty() || extents.front().length == 0) {
+      co_return make_error(ErrorCode::kCorrupt, "the gateway sent no extent for offset {}", offset);
+    }
+    co_return extents;
+  }
+
+ private:
+  Task<Result<std::unique_ptr<nbd::ReconnectingClient>>> open_client(bool queries_allocation) {
+    CO_ASSIGN_OR_RETURN(const RelayTarget target, relay_.find_target_(guest_->export_name));
+    nbd::GuestOptions options{
+        .instance_id = guest_->instance_id,
+        .has_closed = std::bind_front(&GuestDevice::has_peer_closed, this),
+        .queries_allocation = queries_allocation,
+        .sender = sender_,
+        .store_sender = std::bind_front(&GuestDevice::store_sender, this),
+        .get_min_base_version = std::bind_front(&GuestDevice::get_min_base_version, this)};
+    co_return co_await nbd::ReconnectingClient::connect(
+        relay_.network_, target.uri, target.start_tls, {.first_connection = kOpenTimeout},
+        std::move(options));
+  }
+
+  // A connection that follows a lost one may be an additional one instead of its replacement. If a
+  // fenced guest were released at its DISC, the replacement would connect as a new guest.
+  bool may_reconnect() const {
+    if (guest_->is_device()) {
+      return !has_disconnected_;
+    }
+    return guest_->process.is_known() &&
+           (!has_disconnected_ || (follows_lost_connection_ && client_->is_fenced()));
+  }
+
+  void store_sender(nbd::SenderIds sender) {
+    sender_ = sender;
+    if (write_ids_ != nullptr) {
+      write_ids_->set_sender(sender);
+    }
+  }
+
+  uint64_t get_min_base_version() const {
+    return write_ids_ != nullptr ? write_ids_->get_min_base_version() : UINT64_MAX;
+  }
+
+  bool has_peer_closed() const { return stream_->get_peer_state() == Stream::PeerState::kClosed; }
+
+  Task<> follow_volume_size() {
+    for (Result<Buffer> reply; !has_error(reply, ErrorCode::kPermissionDenied);) {
+      guest_->size_bytes = info_.size_bytes;
+      co_await sleep_for(kSizeRefreshInterval);
+      reply = co_await client_->call(nbd::Command::kRefreshSize, 0, sizeof(nbd::BigUint64));
+      if (reply) {
+        info_.size_bytes =
+            std::max<uint64_t>(info_.size_bytes, load_record<nbd::BigUint64>(reply->get_bytes()));
+      }
+    }
+  }
+
+  Task<> run_read(nbd::Operation operation) {
+    Result<Buffer> data =
+        co_await client_->call(nbd::Command::kRead, operation.get_offset(), operation.get_length());
+    data ? operation.complete_read({&*data, 1}) : operation.fail(data.error());
+  }
+
+  Task<> run_write(nbd::Operation operation, Buffer data) {
+    const bool is_replay =
+        write_ids_ != nullptr &&
+        write_ids_->has_recovered_slot(operation.get_cookie(), operation.get_offset());
+    Status status = co_await send_write(operation, std::move(data));
+    if (is_replay && has_error(status, ErrorCode::kPermissionDenied)) {
+      status =
+          make_error(ErrorCode::kIo,
+                     "an earlier relay may have sent this write, and its replay was refused: {}",
+                     status.error());
+    }
+    if (client_->is_fenced()) {
+      is_owner_ = false;
+      if (!std::exchange(guest_->has_been_fenced, true)) {
+        co_await relay_.store_until_successful();
+      }
+    }
+    operation.complete(status);
+  }
+
+  Task<Status> send_write(const nbd::Operation& operation, Buffer data) {
+    if (!is_owner_ && !info_.allows_multiple_connections) {
+      CO_RETURN_IF_ERROR(co_await wait_for_ownership());
+    }
+    std::optional<uint64_t> cookie;
+    if (write_ids_ != nullptr) {
+      cookie = write_ids_->assign_cookie(operation.get_cookie(), operation.get_offset(),
+                                         client_->get_base_version());
+    }
+    const nbd::Command command = data.empty() ? nbd::Command::kWriteZeroes : nbd::Command::kWrite;
+    CO_RETURN_IF_ERROR(
+        co_await client_->call(command, operation.get_offset(), operation.get_length(),
+                               std::move(data), std::bind_front(&GuestDevice::wait_for_space, this),
+                               info_.allows_multiple_connections ? cookie : std::nullopt));
+    co_return Status();
+  }
+
+  // The data stays here meanwhile, so that none is in transit if the guest exits.
+  Task<Status> wait_for_ownership() {
+    const Semaphore::Permit lock = co_await ownership_lock_.acquire();
+    if (is_owner_) {
+      co_return Status();
+    }
+    if (guest_->is_displaced) {
+      co_return make_error(ErrorCode::kPermissionDenied, "the guest is fenced");
+    }
+    if (!guest_->is_stored) {
+      co_await relay_.store_until_successful();
+    }
+    if (!std::exchange(guest_->has_requested_ownership, true)) {
+      relay_.update_guest(guest_);
+    }
+    CO_RETURN_IF_ERROR(co_await client_->acquire_ownership(guest_->has_been_fenced));
+    is_owner_ = true;
+    co_return Status();
+  }
+
+  Task<> wait_for_space() {
+    if (get_time() >= next_no_space_log_time_) {
+      next_no_space_log_time_ = get_time() + 1min;
+      log_warning("writes wait until the cluster has free space");
+    }
+    co_await sleep_for(kRetryDelay);
+  }
+
+  RelayServer& relay_;
+  Guest guest_;
+  Stream* stream_ = nullptr;
+  WriteIdTable* write_ids_ = nullptr;
+  nbd::SenderIds sender_;
+  std::unique_ptr<nbd::ReconnectingClient> client_;
+  // BLOCK_STATUS needs structured replies, which exclude the extensions for shared disks.
+  std::unique_ptr<nbd::ReconnectingClient> allocation_client_;
+  Semaphore allocation_client_lock_{1};
+  Semaphore ownership_lock_{1};
+  nbd::DeviceInfo info_;
+  bool is_transmitting_ = false;
+  bool has_disconnected_ = false;
+  bool follows_lost_connection_ = false;
+  bool is_owner_ = false;
+  Instant next_no_space_log_time_;
+  TaskScope tasks_;
+};
+
+RelayServer::RelayServer(Network& network, RelayTargetFinder find_target, RelayState state)
+    : network_(network), find_target_(std::move(find_target)), state_(std::move(state)) {
+  for (auto next = state_.guests.begin(); next != state_.guests.end();) {
+    const auto guest = next++;
+    guest->is_stored = true;
+    guest->has_requested_ownership = true;  // A full file system may have lost that update.
+    if (guest->is_closed) {
+      releases_.spawn(release_guest(guest));
+    }
+  }
+}
+
+Task<Status> RelayServer::serve_client(Stream& client, ProcessId process,
+                                       StreamReplacer replace_stream) {
+  CO_ASSIGN_OR_RETURN(nbd::Handshake handshake, co_await nbd::begin_handshake(client));
+  CO_ASSIGN_OR_RETURN(
+      const nbd::NegotiatedExport negotiated,
+      co_await nbd::finish_handshake(client, std::move(handshake),
+                                     std::bind_front(&RelayServer::open_device, this, process)));
+  auto& device = dynamic_cast<GuestDevice&>(*negotiated.device);
+  const ConnectionSettings settings{device.get_instance_id(),
+                                    negotiated.extensions.has_structured_replies,
+                                    negotiated.extensions.has_allocation_context};
+  device.set_connection(replace_stream ? replace_stream(settings) : GuestConnection{client});
+  co_return co_await device.serve_requests(settings);
+}
+
+Task<Status> RelayServer::resume_client(GuestConnection connection, ConnectionSettings settings) {
+  const auto guest =
+      std::ranges::find(state_.guests, settings.instance_id, &GuestRecord::instance_id);
+  if (guest == state_.guests.end() || guest->is_closed) {
+    co_return Status();
+  }
+  GuestDevice device(*this, guest);
+  device.set_connection(connection);
+  device.register_connection();
+  Status status;
+  do {
+    status = co_await device.connect_to_gateway();
+  } while (has_error(status, ErrorCode::kUnavailable) && !guest->has_exited);
+  if (guest->is_device() && has_error(status, ErrorCode::kPermissionDenied)) {
+    RevokedDevice revoked_device(status.error());
+    co_return co_await serve_device(connection.stream, revoked_device, settings);
+  }
+  CO_RETURN_IF_ERROR(std::move(status));
+  co_return co_await device.serve_requests(settings);
+}
+
+void RelayServer::record_exit(const ProcessId& process) {
+  for (auto next = state_.guests.begin(); next != state_.guests.end();) {
+    if (const auto guest = next++;
+        !guest->is_closed && !guest->is_device() && guest->process.is_same_process(process)) {
+      guest->has_exited = true;
+      update_guest(guest);
+    }
+  }
+}
+
+void RelayServer::record_device_removal(uint64_t instance_id) {
+  const auto guest = std::ranges::find(state_.guests, instance_id, &GuestRecord::instance_id);
+  CALDERA_ASSERT(guest != state_.guests.end() && guest->is_device() && !guest->is_closed);
+  guest->has_exited = true;
+  update_guest(guest);
+}
+
+Task<> RelayServer::wait_for_releases(Instant deadline) {
+  while (!releases_.empty() && get_time() < deadline) {
+    co_await releases_.wait_for_next(deadline);
+  }
+}
+
+Task<Result<std::unique_ptr<nbd::BlockDevice>>> RelayServer::open_device(ProcessId process,
+                                                                         std::string export_name) {
+  CO_ASSIGN_OR_RETURN(const auto guest, find_or_add_guest(process, export_name));
+  auto device = std::make_unique<GuestDevice>(*this, guest);
+  CO_RETURN_IF_ERROR(co_await device->connect_to_gateway());
+  CO_RETURN_IF_ERROR(device->check_new_connection());
+  co_return device;
+}
+
+Result<RelayServer::Guest> RelayServer::find_or_add_guest(const ProcessId& process,
+                                                          const std::string& export_name) {
+  const auto find_guest = [&](auto predicate) {
+    return std::ranges::find_if(state_.guests, [&](const GuestRecord& guest) {
+      return !guest.is_closed && guest.process.is_same_process(process) && predicate(guest);
+    });
+  };
+  // The empty name selects the last URI, but must not move a running guest to a later one.
+  auto guest = find_guest(std::mem_fn(&GuestRecord::uses_default_export));
+  if (export_name.empty() && guest != state_.guests.end()) {
+    return guest;
+  }
+  ASSIGN_OR_RETURN(const RelayTarget target, find_target_(export_name));
+  const auto has_target = [&](const GuestRecord& other) {
+    return other.export_name == target.local_export_name;
+  };
+  const auto may_be_this_writer = [&](const GuestRecord& other) {
+    return !other.is_closed && other.has_requested_ownership && other.lost_connection_count > 0 &&
+           has_target(other) && !(other.process.is_known() && process.is_known());
+  };
+  if (std::ranges::any_of(state_.guests, may_be_this_writer)) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "before Linux 6.9, a relay cannot recognize a process of another PID "
+                      "namespace: run 'caldera volume attach --force'");
+  }
+  guest = find_guest(has_target);
+  if (guest == state_.guests.end()) {
+    guest = state_.guests.insert(guest, {.instance_id = state_.next_instance_id++,
+                                         .process = process,
+                                         .export_name = target.local_export_name});
+  }
+  guest->uses_default_export |= export_name.empty();
+  return guest;
+}
+
+// A connection outlives its process if that has passed the socket to a child or to the kernel.
+void RelayServer::update_guest(Guest guest) {
+  if (guest->device_count == 0 && (guest->has_exited || guest->lost_connection_count == 0)) {
+    guest->is_closed = true;
+    releases_.spawn(release_guest(guest));
+  } else if (background_store_.empty()) {
+    background_store_.spawn(store_until_successful());
+  }
+}
+
+Task<> RelayServer::release_guest(Guest guest) {
+  CALDERA_ASSERT(guest->is_closed && guest->device_count == 0);
+  if (guest->has_requested_ownership) {
+    co_await store_until_successful();
+    for (Status status; !(status = co_await send_release(*guest));) {
+      log_warning("ownership not released, retrying", {{"error", status.error()}});
+      co_await sleep_for(kRetryDelay);
+    }
+  }
+  const GuestRecord record = std::move(*guest);
+  state_.guests.erase(guest);
+  co_await store_until_successful();
+  // A handover may have made the client the owner, although none of its guests has written.
+  if (!record.has_requested_ownership && record.size_bytes > 0 &&
+      std::ranges::count(state_.guests, record.export_name, &GuestRecord::export_name) == 0) {
+    std::ignore = co_await send_release(record);
+  }
+}
+
+Task<Status> RelayServer::send_release(const GuestRecord& guest) {
+  CO_ASSIGN_OR_RETURN(const RelayTarget target, find_target_(guest.export_name));
+  const auto client = co_await nbd::ReconnectingClient::connect(
+      network_, target.uri, target.start_tls, {.first_connection = kOpenTimeout},
+      {.instance_id = guest.instance_id});
+  if (client) {
+    co_return co_await (*client)->release_ownership();
+  }
+  // A revoked client owns nothing.
+  co_return has_error(client, ErrorCode::kPermissionDenied) ? Status()
+                                                            : std::unexpected(client.error());
+}
+
+Task<> RelayServer::store_until_successful() {
+  for (Status status; !(status = state_.store_guests(state_.guests));) {
+    log_warning("relay guests not stored, retrying", {{"error", status.error()}});
+    co_await sleep_for(kRetryDelay);
+  }
+  for (GuestRecord& guest : state_.guests) {
+    guest.is_stored = true;
+  }
+}
+
+Task<bool> is_target_revoked(Network& network, RelayTarget target) {
+  const auto status = co_await run_until_deadline(
+      nbd::Client::query_export(network, target.uri, target.start_tls), get_time() + kOpenTimeout);
+  co_return status.has_value() && !*status && status->error().detail == nbd::kRefusedByPolicy;
+}
+
+}  // namespace caldera::relay

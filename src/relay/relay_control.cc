@@ -1,0 +1,186 @@
+#include "relay/relay_control.h"
+
+#include <sys/socket.h>
+
+#include <csignal>
+#include <thread>
+
+#include "os/files.h"
+#include "os/pid_file.h"
+#include "os/process.h"
+#include "relay/guest_records.h"
+#include "relay/host.h"
+#include "rpc/tls_network.h"
+#include "runtime/uring/event_loop.h"
+
+namespace caldera::relay {
+namespace {
+
+constexpr Duration kStartTimeout = 60s;
+constexpr Duration kStopTimeout = 5s;
+constexpr Duration kQueryTimeout = 10s;
+constexpr Duration kPollInterval = 5ms;
+
+// systemd restarts a relay that fails, and keeps it out of the caller's control group, whose
+// processes end with a session or a service.
+bool uses_systemd() {
+  return get_relay_directory() == kSystemRelayDirectory && is_present("/run/systemd/system") &&
+         is_present("/lib/systemd/system/caldera-relay@.service");
+}
+
+// The socket of a killed relay accepts connections until the kernel has released its io_uring.
+// Both process identifiers are 0 for a relay in another PID namespace.
+bool is_relay_listening(const Relay& relay) {
+  const Result<FileDescriptor> socket = connect_unix_socket(relay.get_socket_path(), kStartTimeout);
+  ucred listener{};
+  socklen_t size = sizeof(listener);
+  return socket &&
+         getsockopt(socket->get_value(), SOL_SOCKET, SO_PEERCRED, &listener, &size) == 0 &&
+         listener.pid == find_pid_file_holder(relay.get_pid_path()).value_or(0);
+}
+
+Status start_relay(const Relay& relay) {
+  std::optional<ProcessHandle> process = ProcessHandle::find_by_pid_file(relay.get_pid_path());
+  if (process && process->is_terminating() && process->wait_for_exit(kStartTimeout)) {
+    process.reset();
+  }
+  if (!process && uses_systemd()) {
+    RETURN_IF_ERROR(run_program({"systemctl", "start", "caldera-relay@" + relay.name}));
+  } else if (!process) {
+    ASSIGN_OR_RETURN(const std::string program, get_executable_path());
+    ASSIGN_OR_RETURN(
+        process, ProcessHandle::spawn({program, "relay", "run", relay.name}, relay.get_log_path()));
+  }
+  for (Duration elapsed{}; elapsed < kStartTimeout; elapsed += kPollInterval) {
+    if (is_relay_listening(relay)) {
+      return {};
+    }
+    if (process && process->wait_for_exit({})) {
+      break;
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return make_error(ErrorCode::kUnavailable, "relay {} does not listen: {}", relay.name,
+                    read_last_lines(relay.get_log_path(), 1).value_or("see the system's journal"));
+}
+
+// A running guest opens the socket again after a restart of the relay, and for a resize. Root can
+// open it with any owner.
+Result<uid_t> select_socket_owner(const Relay& relay, uid_t current_owner, uid_t requested_owner) {
+  if (requested_owner == current_owner || current_owner == 0 || !has_connected_guest(relay)) {
+    return requested_owner;
+  }
+  if (requested_owner == 0) {
+    return current_owner;
+  }
+  return make_error(ErrorCode::kConflict,
+                    "a running guest needs user {} as the socket owner of relay {}: stop that "
+                    "guest first, or pass that user in --user",
+                    current_owner, relay.name);
+}
+
+}  // namespace
+
+Result<nbd::ExportInfo> query_export(const std::string& uri,
+                                     const std::string& authority_certificate, Duration timeout) {
+  ASSIGN_OR_RETURN(const nbd::Uri parsed_uri, nbd::parse_uri(uri));
+  TlsStarter start_tls;
+  if (parsed_uri.uses_tls) {
+    ASSIGN_OR_RETURN(start_tls, rpc::create_client_tls_starter(authority_certificate));
+  }
+  ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
+  const auto reply = loop->run(run_until_deadline(
+      nbd::Client::query_export(loop->get_network(), parsed_uri, std::move(start_tls)),
+      get_time() + timeout));
+  if (!reply) {
+    return make_error(ErrorCode::kTimeout, "no reply for {} s", timeout / 1s);
+  }
+  return *reply;
+}
+
+Result<bool> query_read_only_flag(const std::string& uri,
+                                  const std::string& authority_certificate) {
+  ASSIGN_OR_RETURN(const nbd::ExportInfo info,
+                   query_export(uri, authority_certificate, kQueryTimeout));
+  return (info.descriptor.flags & nbd::kExportReadOnly) != 0;
+}
+
+Result<RelayEndpoint> add_relay_uri(const std::string& uri, bool is_read_only,
+                                    const std::string& authority_certificate,
+                                    std::optional<uid_t> socket_owner) {
+  ASSIGN_OR_RETURN(const nbd::Uri parsed_uri, nbd::parse_uri(uri));
+  ASSIGN_OR_RETURN(const Relay relay, Relay::from_uri(parsed_uri, is_read_only));
+  return add_uri_to_relay(relay, uri, authority_certificate, socket_owner);
+}
+
+Result<RelayEndpoint> add_uri_to_relay(const Relay& relay, const std::string& uri,
+                                       const std::string& authority_certificate,
+                                       std::optional<uid_t> socket_owner) {
+  const std::filesystem::path socket_path = relay.get_socket_path();
+  if (const Status status = validate_socket_path(socket_path); !status) {
+    return make_error(status.error().code, "{}: set CALDERA_RELAY_DIRECTORY", status.error());
+  }
+  if (std::error_code error; !is_present(relay.get_config_path())) {
+    std::filesystem::rename(relay.get_removed_config_path(), relay.get_config_path(), error);
+  }
+  RelayConfig config;
+  if (is_present(relay.get_config_path())) {
+    ASSIGN_OR_RETURN(config, relay.load_config());
+  }
+  const size_t index = std::ranges::find(config.uris, uri) - config.uris.begin();
+  if (index == config.uris.size()) {
+    config.uris.push_back(uri);
+  }
+  config.authority_certificate = authority_certificate;
+  ASSIGN_OR_RETURN(config.socket_owner, select_socket_owner(relay, config.socket_owner,
+                                                            socket_owner.value_or(geteuid())));
+  RETURN_IF_ERROR(relay.store_config(config));
+  RETURN_IF_ERROR(start_relay(relay));
+  RETURN_IF_ERROR(relay.set_socket_owner(config.socket_owner));
+  return RelayEndpoint{socket_path, std::to_string(index + 1)};
+}
+
+Status start_relays(const std::vector<Relay>& relays) {
+  Status first_failure;
+  for (const Relay& relay : relays) {
+    if (Status status = start_relay(relay); first_failure) {
+      first_failure = std::move(status);
+    }
+  }
+  return first_failure;
+}
+
+Status restart_relays(const std::vector<Relay>& relays) {
+  for (const Relay& relay : relays) {
+    RETURN_IF_ERROR(relay.load_config());
+    RETURN_IF_ERROR(load_guests(relay));
+    RETURN_IF_ERROR(stop_relay(relay, /*is_forced=*/true));
+    RETURN_IF_ERROR(start_relay(relay));
+  }
+  return {};
+}
+
+Status stop_relay(const Relay& relay, bool is_forced) {
+  if (const auto process = ProcessHandle::find_by_pid_file(relay.get_pid_path())) {
+    RETURN_IF_ERROR(process->send_signal(is_forced ? SIGKILL : SIGTERM));
+    if (!process->wait_for_exit(kStopTimeout)) {
+      return make_error(ErrorCode::kConflict,
+                        "relay {} has not exited: stop its guest first, or pass --force",
+                        relay.name);
+    }
+  }
+  if (!is_forced && has_connected_guest(relay)) {
+    return make_error(ErrorCode::kConflict,
+                      "a guest waits for relay {}: stop that guest first, or pass --force",
+                      relay.name);
+  }
+  if (!is_forced && has_unreleased_guest(relay)) {
+    return make_error(ErrorCode::kConflict,
+                      "a guest of relay {} may still own its volume: run 'caldera relay start' "
+                      "while the gateway is reachable, or pass --force",
+                      relay.name);
+  }
+  return {};
+}
+
+}  // namespace caldera::relay

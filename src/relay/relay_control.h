@@ -1,0 +1,44 @@
+// Starts and stops the relays of this host. The caller holds lock_relay_directory().
+#pragma once
+
+#include "nbd/client.h"
+#include "relay/relay_files.h"
+
+namespace caldera::relay {
+
+// How a local client reaches a volume. Neither field is a secret.
+struct RelayEndpoint {
+  std::string socket_path;
+  std::string export_name;
+};
+
+// Asks the gateway of `uri` once. Fails like nbd::Client::query_export(), or with kTimeout.
+Result<nbd::ExportInfo> query_export(const std::string& uri,
+                                     const std::string& authority_certificate, Duration timeout);
+
+// Asks the gateway of `uri`, and waits for a few seconds.
+Result<bool> query_read_only_flag(const std::string& uri, const std::string& authority_certificate);
+
+// Adds `uri` to its relay, which it creates and starts if necessary. Without
+// `socket_owner`, the calling user gets the socket. The user of a running guest keeps it: that
+// suffices for root, and is kConflict for any other user.
+Result<RelayEndpoint> add_relay_uri(const std::string& uri, bool is_read_only,
+                                    const std::string& authority_certificate,
+                                    std::optional<uid_t> socket_owner);
+
+// The same for a given relay.
+Result<RelayEndpoint> add_uri_to_relay(const Relay& relay, const std::string& uri,
+                                       const std::string& authority_certificate,
+                                       std::optional<uid_t> socket_owner);
+
+// Starts those that are not running, and returns when they listen. After a failure, it still starts
+// the others. With the package's units, systemd runs the processes.
+Status start_relays(const std::vector<Relay>& relays);
+
+// Replaces their processes one at a time, and stops at the first failure.
+Status restart_relays(const std::vector<Relay>& relays);
+
+// Fails with kConflict if a guest is connected or may own the volume, unless `is_forced`.
+Status stop_relay(const Relay& relay, bool is_forced);
+
+}  // namespace caldera::relay

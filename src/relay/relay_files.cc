@@ -1,0 +1,120 @@
+#include "relay/relay_files.h"
+
+#include <sys/stat.h>
+
+#include "base/checksum.h"
+#include "os/files.h"
+#include "protocol/export_name.h"
+#include "relay/json.h"
+
+namespace caldera::relay {
+
+std::filesystem::path get_relay_directory() {
+  if (const char* path = std::getenv("CALDERA_RELAY_DIRECTORY"); path != nullptr && *path != 0) {
+    return path;
+  }
+  const char* const home = std::getenv("HOME");
+  return geteuid() == 0 || home == nullptr
+             ? kSystemRelayDirectory
+             : std::filesystem::path(home) / ".local/state/caldera-relay";
+}
+
+Result<FileDescriptor> lock_relay_directory() {
+  const std::filesystem::path path = get_relay_directory();
+  if (!path.is_absolute()) {
+    return make_error(ErrorCode::kInvalidArgument, "the relay directory {} is not an absolute path",
+                      path.string());
+  }
+  if (!is_present(path)) {
+    RETURN_IF_ERROR(ensure_directory(path));
+    if (chmod(path.c_str(), 0711) != 0) {  // The owner of a socket must reach it, with any umask.
+      return make_file_error("change the mode of", path);
+    }
+  }
+  return lock_directory(path);
+}
+
+Result<nbd::Uri> RelayConfig::find_uri(const std::string& export_name) const {
+  const std::string number_text = export_name.substr(0, export_name.find(kDeviceTokenSeparator));
+  for (size_t number = uris.size(); number > 0; --number) {
+    if (export_name.empty() || number_text == std::to_string(number)) {
+      return nbd::parse_uri(uris[number - 1]);
+    }
+  }
+  return make_error(ErrorCode::kNotFound,
+                    "unknown export name: use the settings that were printed on this host");
+}
+
+Result<Relay> Relay::from_uri(const nbd::Uri& uri, bool is_read_only) {
+  ASSIGN_OR_RETURN(const ExportName name, parse_export_name(uri.export_name));
+  // The address tells clusters apart.
+  return Relay{fmt::format("{:08x}-{}-{}{}",
+                           compute_checksum(to_bytes(format_address(uri.address))), name.shard,
+                           name.attachment, is_read_only ? "-ro" : "")};
+}
+
+std::vector<Relay> Relay::list_all(const char* extension) {
+  std::vector<Relay> relays;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(get_relay_directory(), error)) {
+    if (entry.path().extension() == extension) {
+      relays.push_back({entry.path().stem()});
+    }
+  }
+  std::ranges::sort(relays, {}, &Relay::name);
+  return relays;
+}
+
+Result<RelayConfig> Relay::load_config() const {
+  if (name.contains('/') || !is_present(get_config_path())) {
+    return make_error(ErrorCode::kNotFound, "relay {:?} does not exist in {}", name,
+                      get_relay_directory().string());
+  }
+  ASSIGN_OR_RETURN(const std::string text, read_file(get_config_path()));
+  try {
+    const Json config = Json::parse(text);
+    return RelayConfig{.uris = config.at("uris"),
+                       .authority_certificate = config.at("authority_certificate"),
+                       .socket_owner = config.at("socket_owner")};
+  } catch (const Json::exception&) {  // Its message may quote a secret.
+    return make_error(ErrorCode::kCorrupt, "{} is damaged: delete it, and attach the volume again",
+                      get_config_path().string());
+  }
+}
+
+Status Relay::store_config(const RelayConfig& config) const {
+  const Json document = {{"uris", config.uris},
+                         {"authority_certificate", config.authority_certificate},
+                         {"socket_owner", config.socket_owner}};
+  return write_file(get_config_path(), document.dump(2, ' ', false, Json::error_handler_t::replace),
+                    kPrivateFileMode);
+}
+
+Result<Address> Relay::load_gateway_address() const {
+  ASSIGN_OR_RETURN(const RelayConfig config, load_config());
+  ASSIGN_OR_RETURN(const nbd::Uri uri, config.find_uri());
+  return uri.address;
+}
+
+Status Relay::set_socket_owner(uid_t owner) const {
+  if (lchown(get_socket_path().c_str(), owner, static_cast<gid_t>(-1)) != 0) {
+    return make_file_error("change the owner of", get_socket_path());
+  }
+  return {};
+}
+
+void Relay::remove_process_files() const {
+  for (const auto& path : {get_socket_path(), get_log_path(), get_pid_path()}) {
+    unlink(path.c_str());
+  }
+}
+
+void Relay::remove_files() const {
+  remove_process_files();
+  for (const auto& path : {get_descriptor_store_path(), get_guests_path(), get_legacy_guests_path(),
+                           get_removed_config_path(), get_config_path()}) {
+    unlink(path.c_str());
+  }
+}
+
+}  // namespace caldera::relay

@@ -1,0 +1,100 @@
+// Which backups a recovery accepts, and what a restored state may delete.
+#include "cluster/grown_cluster_fixture.h"
+#include "protocol/snapshot_set_methods.h"
+
+namespace caldera::management {
+namespace {
+
+class MetadataRestoreTest : public GrownClusterFixture {
+ protected:
+  // The storage nodes in `backup` do not answer in the cluster that this starts.
+  void start_cluster_with_foreign_backup() {
+    simulation::ClusterConfiguration configuration{.storage_node_count = kFragmentCount};
+    cluster.emplace(2, configuration);
+    ASSERT_TRUE(run(cluster->wait_until_ready()));
+    create_volume("foreign");
+    back_up();
+    configuration.storage_node_count = 2 * kFragmentCount;
+    GatewayFixture::start_cluster(configuration);
+    run_for(1s);
+    for (size_t index = 0; index < kFragmentCount; ++index) {
+      get_process(NodeRole::kStorage, index).crash();
+    }
+  }
+
+  void expect_refusal() {
+    run_for(10s);
+    for (const auto make_plan : {plan_metadata_restore, plan_forced_quorum}) {
+      restart_client();
+      const Result<RecoveryPlan> plan = run(make_plan(cluster->make_context(), &backup));
+      ASSERT_TRUE(has_error(plan, ErrorCode::kConflict));
+      EXPECT_THAT(plan.error().message, testing::HasSubstr("another cluster"));
+    }
+  }
+};
+
+TEST_F(MetadataRestoreTest, ForeignBackupIsRefusedWithoutAQuorum) {
+  start_cluster_with_foreign_backup();
+  replace_metadata_disks({1, 2}, make_blank_images());
+  expect_refusal();
+}
+
+TEST_F(MetadataRestoreTest, ForeignBackupIsRefusedOnBlankMetadataDisks) {
+  start_cluster_with_foreign_backup();
+  replace_metadata_disks({0, 1, 2}, make_blank_images());
+  expect_refusal();
+}
+
+TEST_F(MetadataRestoreTest, OwnBackupIsAcceptedAfterABlankStorageDiskJoinedBlankMetadata) {
+  start_cluster();
+  back_up();
+  for (const simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
+    node->process.crash();
+  }
+  restart_nodes(NodeRole::kMetadata, make_blank_images());
+  cluster->get_node(NodeRole::kStorage, 0).disk->restore_image(make_blank_images().front());
+  get_process(NodeRole::kStorage).restart();
+  run_for(5s);
+  restart_nodes(NodeRole::kStorage);
+  run_for(5s);
+  restart_client();
+  execute(execute_recovery, execute(plan_metadata_restore, &backup));
+  EXPECT_THAT(list_volume_names(), testing::ElementsAre(kVolume));
+}
+
+TEST_F(MetadataRestoreTest, ForcedQuorumTakesOnlyTheBlankGroupsFromTheBackup) {
+  const nbd::Uri uri = start_cluster_with_remote_shard();
+  back_up();
+  ASSERT_TRUE(write_block(connect(uri), 0, 'b'));
+  replace_metadata_disks({0, 1, 2}, make_blank_images());
+  run_for(10s);
+  restart_client();
+  const RecoveryPlan plan = execute(plan_forced_quorum, &backup);
+  EXPECT_EQ(plan.groups.size(), 2);
+  execute(execute_recovery, plan);
+  EXPECT_EQ(read_block(connect(uri), 0), make_block('b'));
+  EXPECT_THAT(list_volume_names(), testing::UnorderedElementsAre(kVolume, "remote"));
+}
+
+TEST_F(MetadataRestoreTest, ScheduleExpiresNoSnapshotWhileReclamationIsSuspended) {
+  start_cluster();
+  proto::SnapshotSchedule::Settings settings;
+  settings.set_name("minutely");
+  settings.set_interval_seconds(60);
+  settings.set_keep_count(1);
+  ASSERT_TRUE(run(
+      cluster->make_context().cluster.get_cluster_group().call(methods::kSetSchedule, settings)));
+  const auto count_snapshots = [this] { return execute(list_snapshots, kVolume).size(); };
+  run_for(70s);
+  ASSERT_EQ(count_snapshots(), 1);
+  back_up();
+  execute(execute_recovery, execute(plan_metadata_restore, &backup));
+  run_for(70s);
+  EXPECT_GE(count_snapshots(), 2);
+  execute(resume_reclamation);
+  run_for(70s);
+  EXPECT_EQ(count_snapshots(), 1);
+}
+
+}  // namespace
+}  // namespace caldera::management

@@ -1,0 +1,274 @@
+// Recoveries and diagnoses whose survey of the replicas is incomplete, or includes former members.
+#include <gtest/gtest-spi.h>
+
+#include "cluster/grown_cluster_fixture.h"
+#include "management/membership.h"
+#include "management/recovery/replica_survey.h"
+#include "management/schedules.h"
+
+namespace caldera::management {
+namespace {
+
+using testing::Contains;
+using testing::Each;
+using testing::Field;
+using testing::HasSubstr;
+using testing::Not;
+
+class RecoverySurveyTest : public GrownClusterFixture {
+ protected:
+  void erase_disks(const Indexes& indexes) {
+    replace_metadata_disks(indexes, make_blank_images());
+    restart_client();
+  }
+
+  Status try_recover_from_backup() {
+    run_for(10s);
+    Context context = cluster->make_context();
+    context.deadline = cluster->get_client().get_clock().get_time() + 5min;
+    ASSIGN_OR_RETURN(RecoveryPlan plan, run(plan_forced_quorum(context, &backup)));
+    return run(execute_recovery(context, std::move(plan)));
+  }
+
+  void erase_first_nodes_and_roll_back_remote_shard() {
+    const nbd::Uri uri = start_cluster_with_remote_shard();
+    const Images old_images = save_images();
+    ASSERT_TRUE(write_block(connect(uri), 1, 'b'));
+    back_up();
+    erase_disks(kFirstNodes);
+    replace_metadata_disks(kShardNodes, old_images);
+    restart_nodes(NodeRole::kGateway);  // It would halt the shard.
+  }
+
+  // As if the only node that has received the backup of shard 1 had failed.
+  void restore_only_cluster_group() {
+    Context context = cluster->make_context();
+    RecoveryPlan plan = run(plan_forced_quorum(context, &backup)).value();
+    plan.groups.resize(1);
+    context.deadline = cluster->get_client().get_clock().get_time() + 10s;
+    ASSERT_FALSE(run(execute_recovery(context, std::move(plan))));
+    restart_client();
+  }
+
+  // Each election appends entries, also to the log of a halted group.
+  void extend_logs() {
+    for (int restart_count = 0; restart_count < 30; ++restart_count) {
+      apply_to_nodes(kFirstNodes, &Process::restart);
+      run_for(5s);
+    }
+  }
+
+  // Leaves only node 0 running. It has restarted with an uncommitted last entry of shard 1.
+  void leave_uncommitted_entry() {
+    for (Duration uptime = 50ms; uptime < 5s; uptime += 10ms) {
+      apply_to_nodes(kFirstNodes, &Process::restart);
+      run_for(uptime);
+      apply_to_nodes(kFirstNodes, &Process::crash);
+      apply_to_nodes({0}, &Process::restart);
+      restart_client();
+      run_for(1s);
+      const ReplicaSurvey survey = run(survey_replicas(cluster->make_context()));
+      const raft::proto::ReplicaReport* const replica = survey.find_newest_replicas().at(1);
+      if (replica->commit_index() < replica->last_index()) {
+        return;
+      }
+    }
+    FAIL() << "node 0 has written its commit index before every crash";
+  }
+
+  const Indexes kFirstNodes{0, 1, 2};
+  const Indexes kShardNodes{3, 4, 5};
+};
+
+class AbandonedReplicaTest : public RecoverySurveyTest,
+                             public testing::WithParamInterface<std::vector<size_t>> {};
+
+TEST_P(AbandonedReplicaTest, ABackupOfALaterGenerationIsPreferred) {
+  start_cluster_with_remote_shard();
+  back_up();
+  apply_to_nodes(kShardNodes, &Process::crash);
+  ASSERT_TRUE(try_recover_from_backup());
+  execute(resume_reclamation);
+  apply_to_nodes(GetParam(), &Process::restart);
+  run_for(10s);
+  ASSERT_TRUE(write_block(open_volume("remote"), 1, 'b'));
+  back_up();
+  erase_disks({0, 1, 2, 6});
+
+  const Status status = try_recover_from_backup();
+  ASSERT_TRUE(status) << status.error().message;
+  EXPECT_EQ(read_block(open_volume("remote"), 1), make_block('b'));
+}
+
+INSTANTIATE_TEST_SUITE_P(ReturnedNodes, AbandonedReplicaTest,
+                         testing::Values(std::vector<size_t>{3}, std::vector<size_t>{3, 4, 5}));
+
+TEST_F(RecoverySurveyTest, ARollbackThatThePlanCouldNotSeeEndsTheCommand) {
+  erase_first_nodes_and_roll_back_remote_shard();
+
+  const Status status = try_recover_from_backup();
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.error().message, HasSubstr("shard 2 was rolled back"));
+  ASSERT_TRUE(try_recover_from_backup());
+  EXPECT_EQ(read_block(open_volume("remote"), 1), make_block('b'));  // Only the backup has it.
+}
+
+TEST_F(RecoverySurveyTest, TheFenceOfAFailedRecoveryDoesNotSupersedeItsRepetition) {
+  erase_first_nodes_and_roll_back_remote_shard();
+  ASSERT_FALSE(try_recover_from_backup());
+
+  const RecoveryPlan plan = execute(plan_forced_quorum, &backup);
+  run_for(5s);  // The operator reads the plan.
+  execute(execute_recovery, plan);
+  EXPECT_EQ(read_block(open_volume("remote"), 1), make_block('b'));
+}
+
+TEST_F(RecoverySurveyTest, ARepeatedRecoveryIgnoresTheShardOfTheBlankCluster) {
+  start_small_cluster();
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+  back_up();
+  erase_disks(kFirstNodes);
+  run_for(10s);
+  restore_only_cluster_group();
+
+  ASSERT_TRUE(try_recover_from_backup());
+  ASSERT_THAT(list_volume_names(), Contains(kVolume));
+  EXPECT_EQ(read_block(open_volume(), 0), make_block('a'));
+}
+
+TEST_F(RecoverySurveyTest, ABackupIsPreferredToARestartedBlankShardWithALongerLog) {
+  start_small_cluster();
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+  back_up();
+  erase_disks(kFirstNodes);
+  extend_logs();
+  leave_uncommitted_entry();
+  restore_only_cluster_group();
+
+  ASSERT_TRUE(try_recover_from_backup());
+  ASSERT_THAT(list_volume_names(), Contains(kVolume));
+  EXPECT_EQ(read_block(open_volume(), 0), make_block('a'));
+}
+
+TEST_F(RecoverySurveyTest, ABackupIsPreferredToARestartedOldDiskWithALongerLog) {
+  start_small_cluster();
+  const Images old_images = save_images();
+  create_volume("later");
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+  back_up();
+  replace_metadata_disks(kFirstNodes, old_images);
+  extend_logs();
+  leave_uncommitted_entry();
+
+  EXPECT_THAT(execute(plan_forced_quorum, &backup).groups,
+              Each(Field(&RecoveredGroup::source, RecoverySource::kBackup)));
+  ASSERT_TRUE(try_recover_from_backup());
+  EXPECT_EQ(read_block(open_volume(), 0), make_block('a'));
+}
+
+// The parameter lists the nodes that stay down.
+class OldClusterGroupTest : public AbandonedReplicaTest {};
+
+TEST_P(OldClusterGroupTest, ALaterBackupOfTheSameGenerationIsPreferred) {
+  start_small_cluster();
+  const Images old_images = save_images();
+  execute(set_schedule, {.name = "daily", .keep_count = 1});
+  back_up();
+  replace_metadata_disks(kFirstNodes, old_images);
+  apply_to_nodes(GetParam(), &Process::crash);
+  restart_client();
+
+  ASSERT_TRUE(try_recover_from_backup());
+  EXPECT_EQ(execute(list_schedules).size(), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(DeadNodes, OldClusterGroupTest,
+                         testing::Values(std::vector<size_t>{}, std::vector<size_t>{0, 1}));
+
+TEST_F(RecoverySurveyTest, ARestartedReplicaThatIncludesTheBackupIsPreferred) {
+  start_small_cluster();
+  back_up();
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+  apply_to_nodes(kFirstNodes, &Process::crash);  // Before the commit index is written.
+  apply_to_nodes({0, 1}, &Process::restart);
+  restart_client();
+  run_for(3s);
+
+  EXPECT_THAT(execute(plan_forced_quorum, &backup).groups,
+              Each(Field(&RecoveredGroup::source, RecoverySource::kReplica)));
+  ASSERT_TRUE(try_recover_from_backup());
+  EXPECT_EQ(read_block(open_volume(), 0), make_block('a'));
+}
+
+TEST_F(RecoverySurveyTest, DiscardedReplicasDoNotCountAsBlank) {
+  start_small_cluster();
+  const proto::GroupLayout layout = cluster->make_context().cluster.get_group_layouts().at(1);
+  add_shard(1, kShardNodes, layout.layout_version() + 1);
+  run_for(10s);
+  apply_to_nodes({0, 1}, &Process::crash);
+  restart_client();
+  run_for(10s);
+
+  const auto problems = run(diagnose_metadata_groups(cluster->make_context()));
+  EXPECT_THAT(problems, Contains(HasSubstr("do not answer")));
+  EXPECT_THAT(problems, Not(Contains(HasSubstr("blank"))));
+}
+
+class ReplacementAfterRecoveryTest : public RecoverySurveyTest {
+ protected:
+  // Forces a quorum without nodes 1 and 2, and starts to replace node `index` by node 3.
+  void start_replacement(size_t index, bool is_new_node_running = true) {
+    GatewayFixture::start_cluster({.spare_metadata_node_count = 1});
+    execute(wait_until_groups_converged);
+    apply_to_nodes({1, 2}, &Process::crash);
+    run_for(10s);
+    force_quorum();
+    run_for(10s);
+    previous_groups = execute(list_metadata_groups);
+    if (!is_new_node_running) {  // It answers the command, but never the leader.
+      cluster->get_simulator().get_links().partition({"metadata-3"}, {"metadata-0"});
+    }
+    execute(move_metadata_replicas, get_process(NodeRole::kMetadata, index).get_name(),
+            get_process(NodeRole::kMetadata, 3).get_name());
+    if (!is_new_node_running) {
+      apply_to_nodes({3}, &Process::crash);
+    }
+  }
+
+  Status wait_for_replacement() {
+    Context context = cluster->make_context();
+    context.deadline = cluster->get_client().get_clock().get_time() + 60s;
+    return run(wait_until_change_finished(context, previous_groups));
+  }
+
+  std::vector<GroupInfo> previous_groups;
+};
+
+TEST_F(ReplacementAfterRecoveryTest, AReplacementFinishesBesideAnotherDeadMember) {
+  start_replacement(1);
+
+  ASSERT_TRUE(wait_for_replacement());
+  for (const ShardId group : {ShardId(0), ShardId(1)}) {
+    std::vector<std::string> voters;
+    const proto::GroupHealth health = execute(load_group_health, group);
+    std::ranges::transform(health.voters(), std::back_inserter(voters),
+                           &proto::GroupHealth::Voter::address);
+    EXPECT_THAT(voters, testing::UnorderedElementsAreArray(format_addresses({0, 3})));
+  }
+}
+
+TEST_F(ReplacementAfterRecoveryTest, AReplacementWaitsForItsNewNode) {
+  start_replacement(1, false);
+
+  EXPECT_FALSE(wait_for_replacement());
+}
+
+// A known issue.
+TEST_F(ReplacementAfterRecoveryTest, AVoterLeavesBesideADeadMember) {
+  start_replacement(0);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_for_replacement()), "wait_for_replacement");
+}
+
+}  // namespace
+}  // namespace caldera::management

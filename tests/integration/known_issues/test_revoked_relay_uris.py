@@ -1,0 +1,47 @@
+"""A relay whose URIs have been revoked with `volume detach --client`."""
+
+import fcntl
+import os
+import time
+
+import pytest
+
+from harness.cluster import MIB
+from harness.known_issue import check_promise, expect_failure
+from harness.relay import attach_for_qemu, get_relay, pause_process, write_in_new_process
+from harness.scenarios import SMALL_CLUSTER
+
+OBSERVATION_SECONDS = 20  # A relay first checks its URIs after 5 s and after 15 s.
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    cluster.run("volume", "create", "vm", "--size", MIB)
+    attach_for_qemu(cluster)
+    return cluster
+
+
+@expect_failure("the empty export name selects the last URI, also if that is revoked")
+def test_libvirt_element_works_after_the_revocation_of_a_later_client(cluster):
+    attach_for_qemu(cluster)
+    cluster.run("volume", "detach", "vm", "--client", 1)
+
+    output = write_in_new_process(f"nbd+unix:///?socket={get_relay(cluster)['socket']}", 1)
+    check_promise("wrote" in output, output)
+
+
+def test_relay_keeps_its_files_while_a_command_holds_the_lock(cluster, relay_directory):
+    """`relay add` and `relay restart` hold that lock, and fail if the files disappear."""
+    relay = get_relay(cluster)
+    descriptor = os.open(relay_directory, os.O_RDONLY)
+    try:
+        with pause_process(relay["pid"]):
+            cluster.run("volume", "detach", "vm", "--client", 0)
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+        for _ in range(OBSERVATION_SECONDS):
+            time.sleep(1)
+            check_promise((relay_directory / f"{relay['name']}.json").exists(),
+                          "the relay has removed its configuration")
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,30 @@
+#include "simulation/fault_injector.h"
+#include "simulation/random_choice.h"
+
+namespace caldera::simulation {
+
+// A minority is vacated, and returns while one voter is isolated. Then the other voters get their
+// disks from the time of the vacancies, and reach only that voter.
+bool FaultInjector::restore_metadata_disks_from_vacancy() {
+  NodeList nodes = cluster_.get_nodes(NodeRole::kMetadata);
+  nodes.resize(cluster_.get_configuration().metadata_node_count);
+  shuffle_elements(random_, nodes);
+  const auto middle = nodes.begin() + budget_.get_metadata_failure_limit();
+  const NodeList vacant(nodes.begin(), middle);
+  const Duration delay = cluster_.get_configuration().metadata.raft.replica.vacancy_timeout + 2s;
+  if (delay > options_.max_duration || !isolate_nodes(vacant, delay)) {
+    return false;
+  }
+  schedule_fault(delay + 1ms,
+                 [this, vacant, stale = *middle, others = NodeList(middle + 1, nodes.end())] {
+                   const Duration duration = random_.draw_duration(1s, 3s);
+                   isolate_nodes({stale}, duration);
+                   schedule_fault(duration - 1ms, [this, vacant] { isolate_nodes(vacant, 3s); });
+                   for (Node* node : others) {
+                     schedule_disk_rollback(*node, duration, 0s);
+                   }
+                 });
+  return true;
+}
+
+}  // namespace caldera::simulation

@@ -1,0 +1,134 @@
+#include "protocol/ownership.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "protocol/shard.pb.h"
+
+namespace caldera {
+namespace {
+
+using enum Ownership::Verdict;
+
+constexpr ClientInstance kDirect{ClientId(0)};
+constexpr ClientInstance kGuest{ClientId(1), 7};
+constexpr ClientInstance kDuplicate{ClientId(1), 8};
+constexpr ClientInstance kLaterDirect{ClientId(2)};
+
+class OwnershipTest : public testing::Test {
+ protected:
+  Ownership::Verdict record_write(ClientInstance writer, bool is_owner_connected = false) {
+    const Ownership::Verdict verdict = ownership.record_write(writer, is_owner_connected);
+    EXPECT_TRUE(ownership.is_valid());
+    return verdict;
+  }
+
+  Ownership ownership;
+};
+
+TEST_F(OwnershipTest, OwnersWriteFencesTheWaiters) {
+  EXPECT_EQ(record_write(kGuest), kAccepted);
+  EXPECT_TRUE(ownership.is_uncontended_owner(kGuest));
+  EXPECT_EQ(record_write(kDuplicate), kWaiting);
+  EXPECT_EQ(record_write(kDirect), kWaiting);
+  EXPECT_FALSE(ownership.is_uncontended_owner(kGuest));
+  EXPECT_EQ(record_write(kGuest), kAccepted);
+  ownership.release_instance(kGuest);
+  EXPECT_EQ(record_write(kDuplicate), kRefused);
+  EXPECT_EQ(record_write(kDirect), kRefused);
+}
+
+TEST_F(OwnershipTest, FirstWriteAfterAReleaseFencesTheOtherWaitersButNotTheFormerOwner) {
+  record_write(kDirect);
+  record_write(kGuest);
+  record_write(kDuplicate);
+  ownership.release_instance(kDirect);
+  EXPECT_EQ(record_write(kDuplicate), kAccepted);
+  EXPECT_EQ(record_write(kGuest), kRefused);
+  EXPECT_EQ(record_write(kDirect), kWaiting);
+}
+
+TEST_F(OwnershipTest, ReleaseForgetsAFencedGuestButNotAFencedDirectClient) {
+  ownership.fenced = {kDirect, kGuest};
+  ownership.release_instance(kDirect);
+  ownership.release_instance(kGuest);
+  EXPECT_EQ(ownership.fenced, std::set{kDirect});
+}
+
+TEST_F(OwnershipTest, OnlyALaterClientTakesOverFromADisconnectedOwner) {
+  record_write(kDirect);
+  ownership.min_takeover_client = kLaterDirect.client;
+  EXPECT_EQ(record_write(kGuest), kWaiting);
+  EXPECT_EQ(record_write(kLaterDirect, /*is_owner_connected=*/true), kWaiting);
+  EXPECT_EQ(record_write(kLaterDirect), kAccepted);
+  EXPECT_EQ(ownership.fenced, (std::set{kDirect, kGuest}));
+}
+
+TEST_F(OwnershipTest, AnyClientTakesOverFromALegacyWriterUntilThatWrites) {
+  ownership = Ownership::from_legacy_writer(kLaterDirect.client);
+  EXPECT_EQ(record_write(kDirect), kAccepted);
+  ownership = Ownership::from_legacy_writer(kLaterDirect.client);
+  EXPECT_EQ(record_write(kLaterDirect), kAccepted);
+  EXPECT_EQ(record_write(kDirect), kWaiting);
+}
+
+TEST_F(OwnershipTest, HandoverSelectsTheFirstWaiterOfTheClient) {
+  record_write(kDirect);
+  record_write(kDuplicate);
+  record_write(kGuest);
+  ASSERT_TRUE(ownership.hand_over(kGuest.client));
+  EXPECT_EQ(record_write(kDirect), kRefused);
+  EXPECT_EQ(record_write(kGuest), kWaiting);
+  EXPECT_EQ(record_write(kDuplicate), kAccepted);
+}
+
+TEST_F(OwnershipTest, HandoverWithoutAWaiterLastsUntilAnInstanceWritesOrCloses) {
+  ownership.fenced = {kGuest};
+  ASSERT_TRUE(ownership.hand_over(kGuest.client));
+  EXPECT_EQ(record_write(kLaterDirect), kWaiting);
+  const Ownership designated = ownership;
+  EXPECT_EQ(record_write(kGuest), kAccepted);
+  EXPECT_EQ(ownership.fenced, std::set{kLaterDirect});
+
+  ownership = designated;
+  ownership.release_instance(kGuest);
+  EXPECT_EQ(record_write(kLaterDirect), kAccepted);
+}
+
+TEST_F(OwnershipTest, EvictsNoRecordAtTheLimit) {
+  record_write(kDirect);
+  for (uint64_t id = 1; id <= Ownership::kMaxRecordCount; ++id) {
+    ASSERT_EQ(ownership.record_write({kGuest.client, id}, false), kWaiting);
+  }
+  EXPECT_EQ(record_write(kLaterDirect), kRefused);
+  EXPECT_EQ(record_write(kDirect), kAccepted);
+  EXPECT_TRUE(has_error(ownership.hand_over(kLaterDirect.client), ErrorCode::kConflict));
+  ownership.remove_client(kGuest.client);
+  EXPECT_TRUE(ownership.hand_over(kLaterDirect.client));
+}
+
+TEST_F(OwnershipTest, RandomTransitionsKeepItValidAndSurviveEncoding) {
+  std::mt19937 generator(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  for (size_t step = 0; step < 20000; ++step) {
+    const ClientInstance instance{ClientId(generator() % 3), generator() % 3};
+    const uint64_t action = generator() % 8;
+    if (action == 0) {
+      ASSERT_TRUE(ownership.hand_over(instance.client));
+      ASSERT_EQ(ownership.owner.value().client, instance.client);
+    } else if (action == 1) {
+      ownership.remove_client(instance.client);
+    } else if (action == 2) {
+      ownership.release_instance(instance);
+    } else if (action == 3 && ownership.owner && ownership.owner->is_direct()) {
+      ownership.min_takeover_client = instance.client;
+    } else if (record_write(instance, generator() % 2 == 0) == kAccepted) {
+      ASSERT_TRUE(ownership.is_uncontended_owner(instance));
+    }
+    ASSERT_TRUE(ownership.is_valid());
+    ASSERT_TRUE(from_proto(to_proto(ownership)) == ownership);
+  }
+}
+
+}  // namespace
+}  // namespace caldera

@@ -1,0 +1,127 @@
+// Faults of a device that end with its contents intact.
+#include <map>
+
+#include "store_harness.h"
+#include "wal/manifest.h"
+
+namespace caldera::storage {
+namespace {
+
+constexpr uint64_t kSmallSize = 8 * kMiB;
+constexpr uint64_t kLargeSize = 16 * kMiB;
+
+class TransientFaultTest : public testing::TestWithParam<FormatVersion>, public StoreHarness {
+ protected:
+  TransientFaultTest() : StoreHarness(1, {.size = kSmallSize}) {
+    EXPECT_TRUE(process.run(store->raise_format_version(GetParam())));
+    simulator.run_for(1s);
+  }
+
+  void resize_device(uint64_t size) {
+    process.crash();
+    SimulatedDisk::Image image = disk.save_image();
+    image.size = size;
+    disk.restore_image(std::move(image));
+  }
+
+  void make_all_sectors_readable() {
+    process.crash();
+    SimulatedDisk::Image image = disk.save_image();
+    image.unreadable_sectors.clear();
+    disk.restore_image(std::move(image));
+  }
+
+  // Makes the manifest one of a release before 0.4.0.
+  void remove_recorded_size() {
+    process.restart();
+    wal::Superblock superblock =
+        process.run(wal::load_superblock(disk, wal::Owner::kStorageNode)).value().value();
+    wal::proto::Manifest manifest;
+    ASSERT_TRUE(superblock.root_depth == 0 && manifest.ParseFromString(superblock.root));
+    manifest.clear_disk_size();
+    superblock.root = manifest.SerializeAsString();
+    ASSERT_TRUE(process.run(wal::store_superblock(disk, superblock)));
+  }
+
+  void put_chunks(uint64_t total_size) {
+    constexpr uint32_t kRowCount = 64;
+    while (contents.size() * kRowCount * kRowSize < total_size) {
+      const FragmentId id = make_fragment_id(contents.size() + 1);
+      const Buffer rows = draw_rows(random, kRowCount);
+      ASSERT_TRUE(put_rows(id, rows));
+      contents[id] = copy_to_string(rows);
+    }
+  }
+
+  void expect_all_fragments_after_restart() {
+    reopen_store();
+    for (const auto& [id, expected] : contents) {
+      ASSERT_TRUE(read_whole_fragment(id) == expected) << "sequence=" << id.object.sequence;
+    }
+  }
+
+  std::map<FragmentId, std::string> contents;
+};
+
+TEST_P(TransientFaultTest, GrownDeviceIsRefusedAtItsFormerSize) {
+  resize_device(kLargeSize);
+  reopen_store();
+  put_chunks(kMiB);
+  resize_device(kSmallSize);
+  expect_refusal(ErrorCode::kInvalidArgument, "shorter than it was");
+  resize_device(kLargeSize);
+  expect_all_fragments_after_restart();
+}
+
+TEST_P(TransientFaultTest, DeviceWithoutARecordedSizeIsRefusedIfItLacksAnExtent) {
+  resize_device(kLargeSize);
+  reopen_store();
+  put_chunks(kSmallSize + kMiB);
+  remove_recorded_size();
+  // The first size lacks only chunks, and the second one also zones.
+  for (const uint64_t size : {kSmallSize, 4 * wal::kPageSize}) {
+    resize_device(size);
+    expect_refusal(ErrorCode::kInvalidArgument, "shorter than it was");
+  }
+  resize_device(kLargeSize);
+  expect_all_fragments_after_restart();
+}
+
+TEST_P(TransientFaultTest, DeviceWithAnUnreadableRegionIsRefused) {
+  put_chunks(kMiB);
+  process.crash();
+  for (uint64_t offset = wal::kSuperblockAreaSize; offset < kMiB;
+       offset += disk.get_sector_size()) {
+    disk.make_sector_unreadable(offset);
+  }
+  expect_refusal(ErrorCode::kIo, "unreadable region");
+  make_all_sectors_readable();
+  expect_all_fragments_after_restart();
+}
+
+TEST_P(TransientFaultTest, CleanerDoesNotCopyTheResultOfAWrongRead) {
+  const FragmentId id = make_fragment_id(1);
+  const Buffer filler = random.draw_buffer(16 * kKiB);
+  const Buffer first_cell = random.draw_buffer(kCellSize);
+  ASSERT_TRUE(append_data(id, 0, first_cell));
+  contents[id] = copy_to_string(first_cell);
+  const uint64_t offset = find_data(first_cell.get_bytes()).at(0);
+  disk.corrupt_byte(offset);
+  for (uint64_t step = 0; step < 1000; ++step) {
+    const Buffer cell = random.draw_buffer(kCellSize);
+    ASSERT_TRUE(append_data(id, contents[id].size(), cell));
+    contents[id] += copy_to_string(cell);
+    ASSERT_TRUE(append_data(make_fragment_id(10 + step), 0, filler));
+    ASSERT_TRUE(process.run(store->delete_fragments({make_fragment_id(10 + step)})));
+    simulator.run_for(5ms);
+  }
+  ASSERT_EQ(find_data(first_cell.get_bytes().subspan(1)), std::vector{offset + 1});
+  disk.write_directly(offset, first_cell.get_bytes());
+  expect_all_fragments_after_restart();
+}
+
+INSTANTIATE_TEST_SUITE_P(Formats, TransientFaultTest,
+                         testing::Range(kFormatVersion1, kNewestFormatVersion + 1));
+
+}  // namespace
+}  // namespace caldera::storage

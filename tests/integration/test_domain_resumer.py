@@ -83,8 +83,10 @@ class TwoDiskDomain:
     def start_relays(self, command="start"):
         """Their calls of virsh are recorded for count_virsh_calls()."""
         wrapper_path = self.directory / "virsh"
-        wrapper_path.write_text(f'#!/bin/sh\necho "$@" >> {self.directory}/calls\n'
-                                f'exec {shutil.which("virsh")} "$@"\n')
+        # A relay can poll while the directory is deleted, so the wrapper must not create a file.
+        wrapper_path.write_text(
+            f'#!/bin/sh\necho "$@" | dd of={self.directory}/calls oflag=append '
+            f'conv=nocreat,notrunc status=none\nexec {shutil.which("virsh")} "$@"\n')
         wrapper_path.chmod(0o755)
         (self.directory / "calls").touch()
         run_caldera("relay", command, env=os.environ | {

@@ -15,6 +15,7 @@ from pathlib import Path
 from .cluster import Cluster
 from .history import Snapshot, check_snapshot, read_export, read_history
 from .load import Figures, run_bench
+from .machine_time import sample_machine
 from .usage import read_cpu_seconds, read_memory_bytes
 
 USAGE_FILE_NAME = "usage.jsonl"
@@ -42,10 +43,9 @@ def sample_usage(pids_by_role: Sequence[tuple[str, int]]) -> Figures:
     for role, pid in pids_by_role:
         cpu_seconds.update({role: read_cpu_seconds(pid)})
         memory_mib[role] = max(memory_mib[role], read_memory_bytes(pid, "VmRSS") // 2**20)
-    user, nice, system, _, _, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
     return {"time": round(time.time(), 2), "core_count": os.cpu_count(), "memory_mib": memory_mib,
-            "busy_seconds": (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK"),
-            "cpu_seconds": {role: round(value, 2) for role, value in cpu_seconds.items()}}
+            "cpu_seconds": {role: round(value, 2) for role, value in cpu_seconds.items()},
+            **sample_machine()}
 
 
 def serve_host(cluster: Cluster, inventory: Path, host: str, output_directory: Path) -> None:
@@ -103,25 +103,29 @@ def load_gateway(cluster: Cluster, arguments: argparse.Namespace, options: Seque
     """Writes RUN.GATEWAY.json. It holds an error until the load has succeeded."""
     path = arguments.output / f"{arguments.run}.{arguments.gateway}.json"
     path.write_text(json.dumps({"error": "the load has not finished"}))
-    start_times = []
+    step_times = [("creation", time.time())]
 
-    def record_start_time(step: str) -> None:
-        if step == "measurement":
-            start_times.append(time.time())
+    def record_step(step: str) -> None:
+        step_times.append((step, time.time()))
 
     try:
         arguments.state_directory.mkdir(parents=True, exist_ok=True)
         uris = prepare_volumes(cluster, arguments)
+        record_step("wait")
         time.sleep(max(arguments.start_time - time.time(), 0))
+        record_step("connection")
         prefix = arguments.state_directory / arguments.gateway
         phases = run_bench(cluster.binary, uris, [
             *options, f"--state={prefix}.state", f"--history={prefix}.{arguments.run}.history"],
-            record_start_time)
+            record_step)
+        record_step("exit")
     except (RuntimeError, subprocess.CalledProcessError) as error:
         path.write_text(json.dumps({"error": str(error)[-500:]}))
         raise
-    path.write_text(json.dumps({"volume_count": len(uris), "phases": [
-        phase | {"start_time": start_time, "timeline": condense_timeline(phase["timeline"])}
+    start_times = [start_time for step, start_time in step_times if step == "measurement"]
+    path.write_text(json.dumps({"volume_count": len(uris), "step_times": step_times, "phases": [
+        phase | {"gateway": arguments.gateway, "start_time": start_time,
+                 "timeline": condense_timeline(phase["timeline"])}
         for phase, start_time in zip(phases, start_times)]}, separators=(",", ":")))
 
 

@@ -1,5 +1,6 @@
 """Combines the output directories of bench/fleet."""
 
+import itertools
 import json
 import statistics
 from collections import Counter, defaultdict
@@ -8,6 +9,32 @@ from pathlib import Path
 
 from .fleet_host import USAGE_FILE_NAME
 from .load import Figures
+from .machine_time import calculate_shares
+
+SLOWEST_GATEWAY_COUNT = 3
+
+
+def summarize_distribution(values: Sequence[float]) -> Figures:
+    ordered = sorted(values)
+    return {"min": ordered[0], "p50": ordered[(len(ordered) - 1) // 2],
+            "p90": ordered[(len(ordered) - 1) * 9 // 10], "max": ordered[-1]}
+
+
+def summarize_steps(results: Sequence[Figures]) -> Figures:
+    """Returns how long the generators took for each step whose duration is not fixed."""
+    durations = defaultdict(list)
+    for result in results:
+        for (step, start_time), (_, end_time) in itertools.pairwise(result["step_times"]):
+            if step not in ("wait", "warmup", "measurement", "end"):
+                durations[step].append(end_time - start_time)
+    return {step: summarize_distribution(values) for step, values in durations.items()}
+
+
+def average_shares(hosts: Sequence[dict[str, float]]) -> dict[str, float]:
+    totals: Counter[str] = Counter()
+    for shares in hosts:
+        totals.update(shares)
+    return {name: total / len(hosts) for name, total in totals.items() if total >= len(hosts) / 2}
 
 
 def summarize_latencies(phases: Sequence[Figures], kind: str) -> Figures:
@@ -35,7 +62,7 @@ def summarize_usage(hosts: Sequence[list[Figures]], start_time: float, end_time:
     """Omits a host that has fewer than two samples in the interval, or that restarted in it."""
     cores: Counter[str] = Counter()
     memory_mib: Counter[str] = Counter()
-    utilizations = defaultdict(list)
+    shares_by_roles = defaultdict(list)
     for host in hosts:
         samples = [sample for sample in host if start_time <= sample["time"] <= end_time]
         if len(samples) < 2:
@@ -45,16 +72,18 @@ def summarize_usage(hosts: Sequence[list[Figures]], start_time: float, end_time:
         host_cores = {role: (value - first["cpu_seconds"].get(role, 0)) / seconds
                       for role, value in last["cpu_seconds"].items()}
         if min(host_cores.values()) >= 0:
-            busy_cores = (last["busy_seconds"] - first["busy_seconds"]) / seconds
-            cores.update(host_cores | {"whole_machines": busy_cores})
+            shares = calculate_shares(first, last)
+            shares["busy"] = shares["user"] + shares["kernel"] + shares["interrupts"]
+            cores.update(host_cores | {"whole_machines": shares["busy"] / 100 * last["core_count"]})
             memory_mib |= Counter(last["memory_mib"])
-            utilizations["+".join(sorted(host_cores))].append(100 * busy_cores / last["core_count"])
+            shares_by_roles["+".join(sorted(host_cores))].append(shares)
     return {
-        "sampled_host_count": sum(map(len, utilizations.values())),
+        "sampled_host_count": sum(map(len, shares_by_roles.values())),
         "cpu_us_per_operation": {role: value * 1e6 / rate for role, value in cores.items()},
-        "median_host_cpu_percent": {key: statistics.median(values)
-                                    for key, values in utilizations.items()},
-        "max_host_cpu_percent": {key: max(values) for key, values in utilizations.items()},
+        **{f"busy_percent_of_{roles}": summarize_distribution([host["busy"] for host in values])
+           for roles, values in shares_by_roles.items()},
+        **{f"time_percent_of_{roles}": average_shares(values)
+           for roles, values in shares_by_roles.items()},
         "max_process_memory_mib": dict(memory_mib),
     }
 
@@ -76,6 +105,11 @@ def summarize_phase(phases: Sequence[Figures], hosts: Sequence[list[Figures]]) -
         "seconds": max(end_times) - min(start_times),
         "common_seconds": min(end_times) - max(start_times),
         "common_operations_per_second": statistics.fmean(common_counts) if common_counts else None,
+        "generator_rates": summarize_distribution(
+            [phase["operations_per_second"] for phase in phases]),
+        "slowest_write_p99_ms": dict(sorted(
+            ((phase["gateway"], phase["writes"]["p99_ms"]) for phase in phases),
+            key=lambda item: -item[1])[:SLOWEST_GATEWAY_COUNT]),
         "unverified_read_count": sum(phase["unverified_read_count"] for phase in phases),
         "writes": summarize_latencies(phases, "writes"),
         "reads": summarize_latencies(phases, "reads"),
@@ -98,6 +132,7 @@ def summarize_run(run: str, directories: Sequence[Path]) -> list[Figures]:
     hosts = [list(map(json.loads, path.read_text().splitlines())) for path in paths
              if path.exists()]
     sizes = {"generator_count": len(results),
-             "volume_count": sum(result["volume_count"] for result in results.values())}
+             "volume_count": sum(result["volume_count"] for result in results.values()),
+             "step_seconds": summarize_steps(list(results.values()))}
     return [sizes | summarize_phase(phases, hosts)
             for phases in zip(*(result["phases"] for result in results.values()))]

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from .cluster import Cluster
+from .stages import summarize_stages
 from .usage import Usage, measure_usage
 
 Figures = dict[str, Any]
@@ -75,6 +76,10 @@ def derive_figures(phase: Figures, usage: Usage) -> Figures:
         "cpu_us_per_operation": {
             role: seconds * 1e6 / operation_count for role, seconds in usage.cpu_seconds.items()
         },
+        "cores_waited_for": {
+            role: seconds / phase["seconds"] for role, seconds in usage.runnable_seconds.items()
+        },
+        "stages": summarize_stages(usage.counters, phase["seconds"]),
         "per_operation": {
             "disk_bytes_written": usage.sum_counter("disk_bytes_written") / operation_count,
             "disk_bytes_read": usage.sum_counter("disk_bytes_read") / operation_count,
@@ -98,8 +103,17 @@ def print_figures(figures: Figures, prints_counters: bool = False) -> None:
     for name, value in figures.items():
         if name == "counters_per_second" and prints_counters:
             print(*(f"  {key}: {rate:.1f}/s" for key, rate in value.items()), sep="\n")
-        elif name not in ("timeline", "counters_per_second"):
+        elif name not in ("timeline", "counters_per_second", "stages", "cpu_shares"):
             print(f"{name}: {format_value(value)}")
+
+
+def print_breakdown(figures: Figures) -> None:
+    """Prints the durations of the stages, and the shares of each role's CPU time."""
+    print("stage: per second, mean, p50, p90 and p99 in ms")
+    for stage, summary in figures["stages"].items():
+        print(f"  {stage}:", *map(format_value, summary.values()))
+    for role, shares in figures["cpu_shares"].items():
+        print(f"cpu_shares of {role}:", *(f"{name}={share:.0%}" for name, share in shares.items()))
 
 
 def format_value(value: Any) -> str:

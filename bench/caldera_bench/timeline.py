@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import re
 import threading
 import time
 from collections import Counter
@@ -11,10 +10,9 @@ from dataclasses import dataclass, field
 
 from .cluster import Cluster
 from .load import Figures
+from .stages import extract_stages, get_bucket_bound_ms
 from .usage import Usage, measure_usage
 
-FIRST_BUCKET_MS = 0.064
-BUCKET_PATTERN = re.compile(r"(\w+)\.stage_(\w+)_bucket_(\d+)")
 # The stages whose longest duration is shown, with their column titles.
 STAGES = {
     "gateway.write_throttle": "throttle",
@@ -79,8 +77,8 @@ def print_row(cells: list[str]) -> None:
 
 def find_longest_durations(counters: Counter[str]) -> dict[str, float]:
     """Returns the bound of each stage's last bucket that has a count, in ms, by "ROLE.STAGE"."""
-    return {f"{match[1]}.{match[2]}": FIRST_BUCKET_MS * 2 ** int(match[3])
-            for name in sorted(counters) if (match := BUCKET_PATTERN.fullmatch(name))}
+    return {stage: get_bucket_bound_ms(max(buckets))
+            for stage, buckets in extract_stages(counters).items()}
 
 
 def take_sample(cluster: Cluster) -> Sample:

@@ -1,6 +1,11 @@
 #include "chunk/storage_link_monitor.h"
 
+#include <algorithm>
+#include <tuple>
+
 #include "base/log.h"
+#include "chunk/copysets.h"
+#include "protocol/failure_domain.h"
 #include "protocol/reachability_methods.h"
 #include "rpc/builtin_methods.h"
 
@@ -12,6 +17,7 @@ constexpr Duration kMinRoundDuration = 10s;
 constexpr Duration kMinProbeInterval = 250ms;
 // The guards of a stop and a drain wait for the first round.
 constexpr Duration kFirstRoundProbeInterval = 20ms;
+constexpr size_t kMinFirstRoundNodeCount = 256;
 constexpr Duration kProbeTimeout = 5s;
 constexpr Duration kRetryDelay = 1s;
 // An unreachable node exceeds both. The view reports a stopped node as down sooner.
@@ -27,6 +33,32 @@ Task<Status> ping_storage_node(ClusterClient& cluster, Address address, Duration
       address, rpc::RawMethod{rpc::kPing.id}, request.SerializeAsString(), {},
       {.timeout = timeout, .lane = rpc::Lane::kControl});
   co_return reply ? Status() : std::unexpected(reply.error());
+}
+
+ProbeOrder make_probe_order(const HashMap<NodeId, StorageNode>& nodes, uint32_t seed) {
+  struct Entry {
+    uint32_t rank = 0;  // Among the nodes of its host.
+    uint64_t shuffle_key = 0;
+    NodeId node;
+    HostDomain host;
+  };
+  std::vector<Entry> entries;
+  for (const auto& [id, node] : nodes) {
+    entries.push_back({node.info.is_up() ? 0U : 1U, compute_shuffle_key(id, seed), id,
+                       get_host_domain(id, node.info)});
+  }
+  const auto get_order = [](const Entry& entry) {
+    return std::tuple(entry.rank, entry.shuffle_key);
+  };
+  std::ranges::sort(entries, {}, get_order);
+  HashMap<HostDomain, uint32_t> node_counts;
+  for (Entry& entry : entries) {
+    entry.rank = node_counts[entry.host]++;
+  }
+  std::ranges::sort(entries, {}, get_order);
+  ProbeOrder order{.host_count = node_counts.size()};
+  std::ranges::transform(entries, std::back_inserter(order.nodes), &Entry::node);
+  return order;
 }
 
 StorageLinkMonitor::StorageLinkMonitor(ClusterClient& cluster, const FailureDetector& detector)
@@ -48,27 +80,29 @@ std::vector<NodeId> StorageLinkMonitor::list_unreachable_nodes() const {
 }
 
 Task<> StorageLinkMonitor::probe_nodes_in_turn() {
-  // Gateways that start together do not probe the same node together. A new offset in each round
+  // Gateways that start together do not probe the same node together. A new seed in each round
   // would let two rounds pass between the probes of a node.
-  const uint64_t offset = cluster_.get_runtime().random();
+  const auto seed = static_cast<uint32_t>(cluster_.get_runtime().random());
   while (true) {
-    std::vector<NodeId> nodes;
-    for (const auto& [id, node] : cluster_.get_storage_nodes()) {
-      nodes.push_back(id);
-    }
+    auto [nodes, host_count] = make_probe_order(cluster_.get_storage_nodes(), seed);
     if (nodes.empty()) {
       co_await cluster_.wait_for_view(Instant::max());
       continue;
     }
-    std::ranges::rotate(nodes, nodes.begin() + offset % nodes.size());
-    Duration interval = std::max(kMinProbeInterval, kMinRoundDuration / std::ssize(nodes));
+    const Duration interval = std::max(kMinProbeInterval, kMinRoundDuration / std::ssize(nodes));
+    size_t first_round_count = 0;
     if (!untested_nodes_) {
-      untested_nodes_.emplace(nodes.begin(), nodes.end());
-      interval = kFirstRoundProbeInterval;
+      first_round_count = std::min(nodes.size(), std::max(host_count, kMinFirstRoundNodeCount));
+      untested_nodes_.emplace(nodes.begin(), nodes.begin() + first_round_count);
     }
-    for (const NodeId node : nodes) {
-      co_await sleep_for(interval);
-      start_probe(node);
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      // A new node would otherwise wait for the rest of this round, and then for its turn.
+      if (index >= std::max<size_t>(first_round_count, 1) &&
+          cluster_.get_storage_nodes().size() > nodes.size()) {
+        break;
+      }
+      co_await sleep_for(index < first_round_count ? kFirstRoundProbeInterval : interval);
+      start_probe(nodes[index]);
       for (const NodeId suspect : detector_.get_probed_nodes()) {
         start_probe(suspect);
       }
@@ -81,6 +115,20 @@ void StorageLinkMonitor::start_probe(NodeId node) {
     untested_nodes_->erase(node);
   } else if (probed_nodes_.emplace(node, false).second) {
     tasks_.spawn(probe_until_answered(node));
+  }
+}
+
+// They belong to the first round if `failed_node` does.
+void StorageLinkMonitor::start_host_probes(NodeId failed_node) {
+  const HostDomain host =
+      get_host_domain(failed_node, cluster_.find_storage_node(failed_node)->info);
+  for (const auto& [id, node] : cluster_.get_storage_nodes()) {
+    if (get_host_domain(id, node.info) == host && !probed_nodes_.contains(id)) {
+      if (untested_nodes_->contains(failed_node)) {
+        untested_nodes_->insert(id);
+      }
+      start_probe(id);
+    }
   }
 }
 
@@ -100,6 +148,9 @@ Task<> StorageLinkMonitor::probe_until_answered(NodeId node) {
       break;
     }
     co_await sleep_for(kRetryDelay);
+    if (failure_count == 1 && is_node_up(node)) {
+      start_host_probes(node);
+    }
     // Without a new view, the node may be down, or this gateway cut from the whole cluster.
     if (failure_count >= kMinFailureCount && get_time() - start_time >= kMinOutageDuration &&
         cluster_.get_view_count() != view_count && is_node_up(node) &&

@@ -48,8 +48,8 @@ class Gateway {
   GatewayOptions options_;
   GatewayThreadOptions thread_;
   ClusterClient cluster_;
-  StorageAccessProbe storage_probe_{cluster_};
   ObjectIo io_;
+  StorageAccessProbe storage_probe_{cluster_, io_.nodes.get_failure_detector()};
   IoJobRunner run_job_;
   MapContext maps_;
   SessionTable sessions_;

@@ -1,5 +1,7 @@
 #include "gateway/storage_access_probe.h"
 
+#include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "chunk/storage_link_monitor.h"
@@ -40,18 +42,37 @@ bool can_stall_requests(const ClusterClient& cluster, const std::set<NodeId>& un
 
 }  // namespace
 
+std::vector<NodeId> StorageAccessProbe::select_nodes() {
+  if (!seed_) {
+    seed_ = static_cast<uint32_t>(cluster_.get_runtime().random());
+  }
+  std::vector<NodeId> nodes;
+  const auto add_nodes = [&](const std::vector<NodeId>& candidates) {
+    const auto is_new_and_up = [&](NodeId id) {
+      const StorageNode* const node = cluster_.find_storage_node(id);
+      return node != nullptr && node->info.is_up() && std::ranges::count(nodes, id) == 0;
+    };
+    for (const NodeId id :
+         candidates | std::views::filter(is_new_and_up) | std::views::take(kMaxSampleCount)) {
+      nodes.push_back(id);
+    }
+  };
+  add_nodes(make_probe_order(cluster_.get_storage_nodes(), *seed_).nodes);
+  add_nodes(detector_.get_probed_nodes());
+  return nodes;
+}
+
 Task<bool> StorageAccessProbe::measure_storage_isolation() {
   const Semaphore::Permit lock = co_await lock_.acquire();
   if (get_time() < expiry_time_) {
     co_return is_isolated_;
   }
-  std::vector<NodeId> nodes;
+  const std::vector<NodeId> nodes = select_nodes();
   std::vector<Task<Status>> pings;
-  for (const auto& [id, node] : cluster_.get_storage_nodes()) {
-    if (node.info.is_up()) {
-      nodes.push_back(id);
-      pings.push_back(ping_storage_node(cluster_, node.address, kPingTimeout));
-    }
+  pings.reserve(nodes.size());
+  for (const NodeId id : nodes) {
+    pings.push_back(
+        ping_storage_node(cluster_, cluster_.find_storage_node(id)->address, kPingTimeout));
   }
   const std::vector<Status> results = co_await wait_for_all(std::move(pings));
   std::set<NodeId> unreachable_nodes;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "chunk/failure_detector.h"
 #include "protocol/cluster_client.h"
 #include "runtime/semaphore.h"
 
@@ -11,13 +12,23 @@ class StorageAccessProbe {
  public:
   static constexpr Duration kPingTimeout = 3s;
 
-  explicit StorageAccessProbe(ClusterClient& cluster) : cluster_(cluster) {}
+  // All gateways measure at once when a shard stalls, and each ping may need a TLS handshake.
+  static constexpr size_t kMaxSampleCount = 64;
 
-  // Pings every node that is up. Concurrent and closely following calls share one result.
+  // Both arguments must outlive this object.
+  StorageAccessProbe(ClusterClient& cluster, const FailureDetector& detector)
+      : cluster_(cluster), detector_(detector) {}
+
+  // Pings up to kMaxSampleCount nodes that are up, and as many suspects of `detector`. Concurrent
+  // and closely following calls share one result.
   Task<bool> measure_storage_isolation();
 
  private:
+  std::vector<NodeId> select_nodes();
+
   ClusterClient& cluster_;
+  const FailureDetector& detector_;
+  std::optional<uint32_t> seed_;  // Keeps the sample and its connections.
   Semaphore lock_{1};
   bool is_isolated_ = false;
   Instant expiry_time_ = Instant::min();

@@ -44,6 +44,9 @@ ClusterClient::ClusterClient(Runtime runtime, ClusterClientOptions options)
       rpc_(runtime),
       cluster_group_(rpc_, append_stored_addresses(options_.metadata_addresses),
                      rpc::Lane::kControl) {
+  if (options_.is_background_client) {
+    cluster_group_.enable_growing_jitter(runtime_.random);
+  }
   tasks_.spawn(run_refresh_loop());
   tasks_.spawn(keep_replicas_connected());
 }
@@ -199,6 +202,7 @@ Status ClusterClient::apply_view(const proto::ClusterView& view) {
   if (view_count_ == 0) {  // Discards the result of adopt_storage_nodes().
     cluster_uuid_.clear();
     storage_nodes_.clear();
+    ++storage_change_count_;
   }
   // A cluster on blank disks may have registered more storage disks than the one with the volumes.
   const bool replaces_unused_cluster = is_cluster_unused_ && !view.is_unused();
@@ -214,14 +218,21 @@ Status ClusterClient::apply_view(const proto::ClusterView& view) {
   }
   is_cluster_unused_ = view.is_unused();
   is_view_unconfirmed_ = view.is_unconfirmed();
-  if (view.live_bytes() != 0) {
+  if (view.live_bytes() != 0 && view.live_bytes() != live_bytes_) {
     live_bytes_ = view.live_bytes();
+    ++storage_change_count_;
   }
   if (!view.shards().empty()) {  // A delta omits unchanged layouts.
     RETURN_IF_ERROR(apply_group_layouts(view));
   }
   cluster_group_.set_retry_jitter(std::chrono::milliseconds(view.retry_jitter_ms()),
                                   runtime_.random);
+  if (options_.is_background_client && is_large_cluster()) {
+    for (auto& [id, shard] : shards_) {
+      shard.set_retry_jitter(cluster_group_.get_retry_jitter(), runtime_.random);
+      shard.set_default_lane(rpc::Lane::kControl);
+    }
+  }
   if (!view.is_delta()) {
     storage_nodes_.clear();
   }
@@ -237,6 +248,7 @@ Status ClusterClient::adopt_storage_nodes(const proto::ClusterView& view) {
 }
 
 Status ClusterClient::add_storage_nodes(const proto::ClusterView& view) {
+  storage_change_count_ += view.is_delta() && view.storage_nodes().empty() ? 0 : 1;
   for (const proto::StorageNodeInfo& info : view.storage_nodes()) {
     ASSIGN_OR_RETURN(Address address, parse_address(info.address()));
     runtime_.network.prefetch_address(address);
@@ -277,7 +289,7 @@ Task<> ClusterClient::run_refresh_loop() {
 // In a large cluster, a new leader would otherwise perform a TLS handshake with every node before
 // it accepts the connection of a command.
 Task<> ClusterClient::keep_replicas_connected() {
-  while (cluster_group_.get_retry_jitter() == Duration::zero()) {
+  while (!is_large_cluster()) {
     co_await view_changed_.wait();
   }
   for (uint64_t index = runtime_.random();; ++index) {

@@ -33,6 +33,9 @@ struct ClusterClientOptions {
   std::vector<Address> metadata_addresses;  // Used until the first view is loaded.
   bool tracks_storage_nodes = true;
   Duration refresh_interval = 1s;
+  // For storage nodes, which may be thousands and for whose calls no I/O waits. In a large cluster,
+  // their calls to shards stay queued at a busy leader and have jitter, as control requests do.
+  bool is_background_client = false;
 };
 
 // One thread's access to the cluster group, the shards and the storage nodes. It keeps a view of
@@ -66,6 +69,9 @@ class ClusterClient {
   // Returns once the metadata nodes refuse the credentials of this process.
   Task<Error> wait_for_rejection();
 
+  // Whether the last view had over 100 nodes.
+  bool is_large_cluster() const { return cluster_group_.get_retry_jitter() > Duration::zero(); }
+
   // Extends `interval` in a large cluster, whose leader extends its node timeout likewise.
   Duration scale_heartbeat_interval(Duration interval) const {
     return interval + cluster_group_.get_retry_jitter();
@@ -94,6 +100,9 @@ class ClusterClient {
 
   // Changes whenever a new view has been loaded.
   uint64_t get_view_count() const { return view_count_; }
+
+  // Changes whenever get_storage_nodes() or get_live_bytes() may have changed.
+  uint64_t get_storage_change_count() const { return storage_change_count_; }
 
   // Sets the `shard` field of `request`, and calls the shard as GroupClient::call() does. Fails
   // with kInvalidArgument if the cluster has no such shard.
@@ -163,6 +172,7 @@ class ClusterClient {
   HashMap<NodeId, StorageNode> storage_nodes_;
   uint64_t live_bytes_ = 0;
   uint64_t view_count_ = 0;
+  uint64_t storage_change_count_ = 0;
   uint64_t started_refresh_count_ = 0;
   uint64_t required_refresh_count_ = 0;
   WaitQueue refresh_requested_;

@@ -25,6 +25,12 @@ constexpr Duration kMinReportedOutage = 400ms;
 constexpr Duration kControlAttemptTimeout = 4s;
 constexpr Duration kControlHedgeInterval = 1s;
 
+// It starts after the time of an ordinary election. A client then retries about 8 times whenever
+// its waiting time doubles.
+constexpr Duration kGrowingJitterDelay = 2s;
+constexpr int kGrowingJitterDivisor = 6;
+constexpr Duration kMaxGrowingJitter = 2s;
+
 }  // namespace
 
 // The attempts of one request. At most one is in flight to each replica.
@@ -250,8 +256,13 @@ class GroupClient::Call {
       options_.attempt_timeout *= 2;
     }
     retry_time_ = get_time() + kRetryBackoff.get_delay(failure_count_++);
-    if (group_.retry_jitter_ > Duration::zero()) {
-      retry_time_ += group_.random_->draw_duration(Duration::zero(), group_.retry_jitter_);
+    if (const Duration jitter =
+            group_.has_growing_jitter_
+                ? std::min((get_time() - start_time_ - kGrowingJitterDelay) / kGrowingJitterDivisor,
+                           kMaxGrowingJitter)
+                : group_.retry_jitter_;
+        jitter > Duration::zero()) {
+      retry_time_ += group_.random_->draw_duration(Duration::zero(), jitter);
     }
     last_error_ = std::move(error);
   }
@@ -268,6 +279,7 @@ class GroupClient::Call {
   size_t failure_count_ = 0;
   size_t timeout_count_ = 0;
   size_t hedge_index_ = 0;
+  Instant start_time_ = get_cached_time();
   Instant retry_time_ = Instant::min();
   Instant hedge_time_ = Instant::max();
   Error last_error_{};
@@ -297,6 +309,12 @@ void GroupClient::set_presumed_leader(const Address& address) {
 
 void GroupClient::set_retry_jitter(Duration jitter, Random& random) {
   retry_jitter_ = jitter;
+  has_growing_jitter_ = false;
+  random_ = &random;
+}
+
+void GroupClient::enable_growing_jitter(Random& random) {
+  has_growing_jitter_ = true;
   random_ = &random;
 }
 

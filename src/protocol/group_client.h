@@ -53,6 +53,12 @@ class GroupClient {
   void set_retry_jitter(Duration jitter, Random& random);
   Duration get_retry_jitter() const { return retry_jitter_; }
 
+  // Until set_retry_jitter(), the jitter of a call grows with its duration, up to 2 s. This is for
+  // clients that may be thousands, and cannot know that before their first answer.
+  void enable_growing_jitter(Random& random);
+
+  void set_default_lane(rpc::Lane lane) { default_lane_ = lane; }
+
   // Repeats `request`, which must be idempotent, while it fails with kNotLeader, kOverloaded,
   // kUnavailable or kTimeout. Fails with kUnavailable at the deadline. The first attempt starts
   // inline.
@@ -86,6 +92,7 @@ class GroupClient {
   Instant success_time_ = Instant::min();
   Duration mean_latency_{};  // Of the requests with kDataPathHedgeDelay.
   Duration retry_jitter_{};
+  bool has_growing_jitter_ = false;
   Random* random_ = nullptr;
   IntrusiveList<LeaderObserver> observers_;
   UnreachableReplicas unreachable_replicas_{rpc_, replicas_};

@@ -15,8 +15,10 @@ constexpr size_t kMaxDamagedFragmentCount = 4096;
 // The load on the shards then grows with the nodes, and not with nodes times chunks.
 constexpr Duration kIdleTimePerPage = 1min;
 
-// A slow or unavailable shard delays the pass of the next shard by at most this time.
+// A slow or unavailable shard delays the pass of the next shard by at most this time, plus a
+// multiple of the retry jitter: after a restart of all nodes, every leader has a queue.
 constexpr Duration kPassSlotTimeout = 1s;
+constexpr int kPassSlotJitterFactor = 4;
 
 // A report starts repairs and destaging. After this time their writers know that the node has
 // registered again, and is provisional.
@@ -72,9 +74,12 @@ void Reconciler::request_pass(Instant time) {
 }
 
 // Most passes need a new TLS connection. With equal intervals, nodes that started together would
-// all connect to a shard's leader at once.
+// all connect to a shard's leader at once. In a large cluster, a node also averages at most one
+// routine pass in each retry jitter.
 Duration Reconciler::draw_interval() {
-  return cluster_.get_runtime().random.draw_duration(interval_ / 2, interval_);
+  const Duration jitter = cluster_.get_cluster_group().get_retry_jitter();
+  const Duration interval = std::max(interval_, 2 * jitter * std::ssize(cluster_.get_shards()));
+  return cluster_.get_runtime().random.draw_duration(interval / 2, interval);
 }
 
 Task<> Reconciler::run_passes() {
@@ -106,7 +111,8 @@ Task<T> Reconciler::run_in_pass_slot(Task<T> step) {
   TaskScope tasks;
   tasks.spawn(store_result(std::move(step), result));
   if (!result) {
-    co_await tasks.wait_for_next(get_time() + kPassSlotTimeout);
+    const Duration jitter = cluster_.get_cluster_group().get_retry_jitter();
+    co_await tasks.wait_for_next(get_time() + kPassSlotTimeout + kPassSlotJitterFactor * jitter);
   }
   slot.reset();
   co_await tasks.join();

@@ -93,7 +93,9 @@ Task<Status> SelfTest::ask_replicas() {
     queries.spawn(store_result(ask_replica(replicas[(first_index + index) % replicas.size()]),
                                results[index]));
     if (!queries.empty()) {
-      co_await queries.wait_for_next(get_time() + kNextReplicaDelay);
+      // Each further replica costs two TLS handshakes, and a slow one is probably busy with those.
+      co_await queries.wait_for_next(get_time() +
+                                     cluster_.scale_heartbeat_interval(kNextReplicaDelay));
     }
   }
   while (!has_passed() && !queries.empty()) {

@@ -25,7 +25,8 @@ class ClusterMembership {
         options_(std::move(options)),
         cluster_(runtime, {.metadata_addresses = options_.metadata_addresses,
                            .tracks_storage_nodes = false,
-                           .refresh_interval = kViewRefreshInterval}) {}
+                           .refresh_interval = kViewRefreshInterval,
+                           .is_background_client = true}) {}
 
   // Returns the error that the node cannot continue after.
   Task<Error> run_until_failure() {

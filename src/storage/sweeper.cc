@@ -60,12 +60,15 @@ Task<> Sweeper::sweep_new_fragments() {
 }
 
 Task<> Sweeper::sweep_inventory() {
+  while (cluster_.get_view_count() == 0) {  // It shows whether the cluster is large.
+    co_await cluster_.wait_for_view(Instant::max());
+  }
   for (bool is_rate_limited = false;; is_rate_limited = true) {
     const Totals pass = co_await sweep_once(is_rate_limited);
     const size_t idle_request_count =
         pass.deleted_count == 0 ? std::min(pass.request_count, cluster_.get_shards().size()) : 0;
-    co_await sleep_for(
-        std::max<Duration>(options_.pass_interval, kIdleTimePerRequest * idle_request_count));
+    const Duration idle_time = cluster_.scale_heartbeat_interval(kIdleTimePerRequest);
+    co_await sleep_for(std::max<Duration>(options_.pass_interval, idle_time * idle_request_count));
   }
 }
 
@@ -106,7 +109,16 @@ Task<Sweeper::Totals> Sweeper::sweep_fragments(std::vector<FragmentId> fragments
   for (auto& [shard, shard_fragments] : fragments_by_shard) {
     sweeps.push_back(sweep_shard(shard, std::move(shard_fragments)));
   }
-  const std::vector<size_t> counts = co_await wait_for_all(std::move(sweeps));
+  std::vector<size_t> counts;
+  if (cluster_.is_large_cluster()) {
+    // After a restart of all nodes, each would otherwise connect to every leader at once.
+    const uint32_t offset = cluster_.get_runtime().random.draw_below(UINT32_MAX);
+    for (size_t count = 0; count < sweeps.size(); ++count) {
+      counts.push_back(co_await sweeps[(offset + count) % sweeps.size()]);
+    }
+  } else {
+    counts = co_await wait_for_all(std::move(sweeps));
+  }
   const size_t deleted_count = std::reduce(counts.begin(), counts.end());
   kOrphansDeleted.add(deleted_count);
   co_return Totals{counts.size(), deleted_count};

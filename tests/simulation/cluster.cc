@@ -113,8 +113,11 @@ void Cluster::add_nodes(NodeRole role, uint32_t count) {
         return role == NodeRole::kStorage && overrides.contains(index) ? overrides.at(index)
                                                                        : value;
       };
+      const uint32_t host_index =
+          role == NodeRole::kStorage ? index / configuration_.storage_nodes_per_host : index;
+      node.host = fmt::format("{}-{}", format_node_role(role), host_index);
       node.rack = fmt::format("rack-{}", choose_value(configuration_.storage_rack_indexes,
-                                                      index % configuration_.rack_count));
+                                                      host_index % configuration_.rack_count));
       SimulatedDiskOptions disk = configuration_.disk;
       disk.size = choose_value(configuration_.storage_disk_sizes, disk.size);
       node.disk = &process.add_disk(disk);
@@ -160,7 +163,7 @@ Task<Status> Cluster::run_role(Node& node, Runtime runtime) {
   };
   if (node.role == NodeRole::kStorage) {
     StorageOptions options = complete_options(configuration_.storage);
-    options.host = node.get_name();
+    options.host = node.host;
     options.rack = node.rack;
     options.listen_address = node.process.get_address();
     return run_storage_node(runtime, *node.monitored_disk, std::move(options));

@@ -25,6 +25,7 @@ using management::NodeRole;
 struct ClusterConfiguration {
   uint32_t storage_node_count = 14;
   uint32_t rack_count = 14;
+  uint32_t storage_nodes_per_host = 1;  // They share a failure domain, but no simulated host.
   uint32_t metadata_node_count = 3;
   uint32_t spare_metadata_node_count = 0;  // These start without replicas.
   uint32_t gateway_count = 2;
@@ -54,6 +55,7 @@ struct Node {
 
   NodeRole role;
   Process& process;
+  std::string host;
   std::string rack;
   SimulatedDisk* disk = nullptr;    // Null for gateways and workers.
   bool may_exit = false;            // Otherwise an exit of the role is a violation.

@@ -20,6 +20,9 @@ bool has_initial_hosts(const ClusterContext& context) {
   }
   std::set<HostId> hosts;
   for (const auto& [id, record] : context.get_state().nodes.get_storage_nodes()) {
+    if (hosts.size() >= context.options.initial_storage_host_count) {
+      break;
+    }
     hosts.insert(get_host_id(id));
   }
   return hosts.size() >= context.options.initial_storage_host_count;

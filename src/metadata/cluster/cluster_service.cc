@@ -170,7 +170,8 @@ ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
       return guard_request(method.id, (this->*function)(std::move(request)));
     });
   };
-  add_handler(methods::kGetClusterView, &ClusterService::get_cluster_view);
+  add_handler(rpc::Method<proto::GetClusterViewRequest, EncodedView>{methods::kGetClusterView.id},
+              &ClusterService::get_cluster_view);
   add_handler(methods::kRegisterStorageNode, &ClusterService::register_storage_node);
   add_handler(methods::kStorageHeartbeat, &ClusterService::record_storage_heartbeat);
   server.handle(methods::kServiceHeartbeat, [this](rpc::Received<Service> request) {
@@ -249,6 +250,7 @@ Task<> ClusterService::lead_term() {
   const ScopeExit reset_monitor([this] {
     monitor_.reset();
     history_.reset();
+    full_view_.reset();
   });
   history_.emplace(context_);
   monitor_.emplace(context_.options, term);
@@ -268,6 +270,7 @@ Task<> ClusterService::lead_term() {
     co_await sleep_for(context_.options.liveness_interval);
     monitor_->advance_time();
     view_reload_count_ = 0;
+    full_view_.reset();
     if (!history_->check_not_rolled_back()) {
       tasks.cancel_all();
     }
@@ -332,9 +335,14 @@ Result<MembershipMonitor*> ClusterService::get_monitor() {
   }
   RETURN_IF_ERROR(history_->check_not_replaced());
   const uint64_t change_count = context_.machine.get_membership_change_count();
+  const std::span<const NodeId> changed_nodes = context_.machine.get_changed_nodes();
   if (std::exchange(synchronized_change_count_, change_count) != change_count) {
     monitor_->synchronize_registry(context_.get_state().nodes);
+  } else if (synchronized_node_count_ != changed_nodes.size()) {
+    monitor_->synchronize_nodes(context_.get_state().nodes,
+                                changed_nodes.subspan(synchronized_node_count_));
   }
+  synchronized_node_count_ = changed_nodes.size();
   return &*monitor_;
 }
 
@@ -348,7 +356,7 @@ Task<Result<proto::Empty>> ClusterService::propose_command(Command command) {
   co_return proto::Empty();
 }
 
-Task<Result<proto::ClusterView>> ClusterService::get_cluster_view(
+Task<Result<ClusterService::EncodedView>> ClusterService::get_cluster_view(
     proto::GetClusterViewRequest request) {
   const uint64_t known_term = request.known_version().term();
   if (!request.allows_stale_view() || known_term != context_.group.get_term()) {
@@ -370,11 +378,25 @@ Task<Result<proto::ClusterView>> ClusterService::get_cluster_view(
     *view.mutable_revocations() = rpc::encode_revocations(context_.get_state().revocations);
   }
   view.set_format_version(context_.get_state().format_version);
-  monitor->fill_view(request, view);
+  EncodedView encoded;
+  if (request.include_storage_nodes() && request.allows_stale_view() &&
+      known_term != monitor_term_ && monitor->get_retry_jitter() > 0s) {
+    // Hundreds of clients load all nodes from a new leader. They share one encoding, which includes
+    // its version, so their next delta has the changes since.
+    if (!full_view_) {
+      proto::ClusterView nodes;
+      monitor->fill_view(request, nodes);
+      CALDERA_ASSERT(full_view_.emplace().ParseFromString(nodes.SerializeAsString()));
+    }
+    encoded = *full_view_;
+  } else {
+    monitor->fill_view(request, view);
+  }
   view.set_live_bytes(live_bytes_);
   view.set_is_unused(!context_.machine.has_had_volume());
   view.set_is_unconfirmed(!history_->check_current());
-  co_return view;
+  CALDERA_ASSERT(encoded.MergeFromString(view.SerializeAsString()));
+  co_return encoded;
 }
 
 Task<Result<proto::RegisterStorageNodeResponse>> ClusterService::register_storage_node(

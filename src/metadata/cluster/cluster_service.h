@@ -34,6 +34,9 @@ class ClusterService {
   HeartbeatSenders& get_heartbeat_senders() { return heartbeat_senders_; }
 
  private:
+  // A ClusterView whose fields are all unknown, so it is copied and serialized as one string.
+  using EncodedView = proto::Empty;
+
   Task<> follow_leadership();
   Task<> lead_term();
   Task<> run_background_work();
@@ -54,7 +57,7 @@ class ClusterService {
 
   Task<Result<proto::Empty>> propose_command(proto::ClusterCommand command);
 
-  Task<Result<proto::ClusterView>> get_cluster_view(proto::GetClusterViewRequest request);
+  Task<Result<EncodedView>> get_cluster_view(proto::GetClusterViewRequest request);
   Task<Result<proto::RegisterStorageNodeResponse>> register_storage_node(
       proto::RegisterStorageNodeRequest request);
   Task<Result<proto::Empty>> record_storage_heartbeat(proto::StorageHeartbeatRequest request);
@@ -80,7 +83,9 @@ class ClusterService {
   std::optional<ClusterHistory> history_;     // Likewise.
   uint64_t monitor_term_ = 0;
   uint64_t synchronized_change_count_ = 0;  // Of the membership that `monitor_` reflects.
+  size_t synchronized_node_count_ = 0;      // Of its changed nodes.
   size_t view_reload_count_ = 0;
+  std::optional<EncodedView> full_view_;  // A result of fill_view() in this liveness interval.
   uint64_t live_bytes_ = 0;
   HeartbeatSenders heartbeat_senders_;
   TaskScope tasks_;

@@ -12,6 +12,14 @@ namespace {
 using Piece = proto::ClusterCheckpointPiece;
 
 constexpr size_t kRecordsPerPiece = 1024;
+constexpr size_t kMaxChangedNodeCount = 16'384;
+
+// Whether `command` registers a new disk under a new name, or a disk under its current name.
+bool registers_one_node(const NodeRegistry& registry, const proto::ClusterCommand& command) {
+  const proto::RegisterStorageNodeRequest& request = command.register_storage_node();
+  return command.has_register_storage_node() && request.stored_node() == 0 &&
+         registry.find_disk(request.disk_uuid()) == registry.find_storage_node(request.name());
+}
 
 // The records of a table that are not yet in a piece.
 template <typename Table>
@@ -139,7 +147,7 @@ class ClusterStateMachine::Restorer final : public raft::CheckpointRestorer {
       return make_error(ErrorCode::kCorrupt, "the cluster checkpoint has no header");
     }
     machine_.state_ = std::move(state_);
-    ++machine_.membership_change_count_;
+    machine_.record_membership_change();
     machine_.state_changed_.notify_all();
     return {};
   }
@@ -179,13 +187,28 @@ std::string ClusterStateMachine::apply(uint64_t index, std::string_view command)
   }
   // A checkpoint of release 0.1.0 lacks an activation that release 0.2.0 logged at version 1.
   state_->format_version = std::max(state_->format_version, message.format_version());
+  const bool changes_one_node = registers_one_node(state_->nodes, message);
   const Status status = state_->apply_command(index, message);
-  if (!message.has_begin_operation() && !message.has_finish_operation() &&
-      !message.has_record_attempt() && !message.has_reserve_request_index()) {
-    ++membership_change_count_;
+  if (changes_one_node && status) {
+    record_membership_change(
+        NodeId(state_->nodes.find_storage_node(message.register_storage_node().name())->id()));
+  } else if (message.has_set_substitution_time() || message.has_register_service()) {
+    record_membership_change(NodeId(message.set_substitution_time().node()));
+  } else if (!message.has_begin_operation() && !message.has_finish_operation() &&
+             !message.has_record_attempt() && !message.has_reserve_request_index()) {
+    record_membership_change();
   }
   state_changed_.notify_all();
   return to_item_status(status).SerializeAsString();
+}
+
+void ClusterStateMachine::record_membership_change(std::optional<NodeId> only_node) {
+  if (only_node && changed_nodes_.size() < kMaxChangedNodeCount) {
+    changed_nodes_.push_back(*only_node);
+  } else {
+    ++membership_change_count_;
+    changed_nodes_.clear();
+  }
 }
 
 std::unique_ptr<raft::Checkpoint> ClusterStateMachine::capture_checkpoint() {

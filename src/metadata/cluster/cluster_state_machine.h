@@ -1,6 +1,8 @@
 #pragma once
 
 #include <memory>
+#include <span>
+#include <vector>
 
 #include "metadata/cluster/cluster_state.h"
 #include "raft/group.h"
@@ -15,8 +17,13 @@ class ClusterStateMachine final : public raft::StateMachine {
   // Valid until the next suspension.
   const ClusterState& get_state() const { return *state_; }
 
-  // Increases with every command or restore that may have changed the nodes or the group layouts.
+  // Increases with every command or restore that may have changed the nodes or the group layouts,
+  // except for those in get_changed_nodes().
   uint64_t get_membership_change_count() const { return membership_change_count_; }
+
+  // An entry for each command since that increase that has changed only one storage node, or only
+  // a service (0). Thousands of nodes may register at once.
+  std::span<const NodeId> get_changed_nodes() const { return changed_nodes_; }
 
   // Resumes after the next command or restore, or at `deadline`.
   WaitQueue::Awaiter wait_for_change(Instant deadline = Instant::max()) {
@@ -53,9 +60,12 @@ class ClusterStateMachine final : public raft::StateMachine {
  private:
   class Restorer;
 
+  void record_membership_change(std::optional<NodeId> only_node = std::nullopt);
+
   // Shared with unfinished checkpoints, and copied before a change while one exists.
   std::shared_ptr<ClusterState> state_ = std::make_shared<ClusterState>();
   uint64_t membership_change_count_ = 0;
+  std::vector<NodeId> changed_nodes_;
   WaitQueue state_changed_;
 };
 

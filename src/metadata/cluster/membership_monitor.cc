@@ -72,16 +72,44 @@ void MembershipMonitor::inherit_storage_node(const proto::StorageNodeInfo& info)
 
 void MembershipMonitor::synchronize_registry(const NodeRegistry& registry) {
   synchronized_change_count_ = ++change_count_;
+  replaced_nodes_.clear();
   for (const auto& [id, record] : registry.get_storage_nodes()) {
-    const auto [position, is_new] = nodes_.try_emplace(id);
-    MonitoredNode& node = position->second;
-    adopt_record(registry, record, node);
-    if (is_new) {
-      node.space = record.registration().space();
+    synchronize_node(registry, record);
+    if (record.is_replaced()) {
+      replaced_nodes_.push_back(id);
     }
-    publish_node(node);
   }
   std::erase_if(nodes_, [](const auto& entry) { return entry.second.record.id() == 0; });
+  synchronize_services(registry);
+}
+
+void MembershipMonitor::synchronize_nodes(const NodeRegistry& registry,
+                                          std::span<const NodeId> changed_nodes) {
+  for (const auto nodes : {changed_nodes, std::span<const NodeId>(replaced_nodes_)}) {
+    for (const NodeId id : nodes) {
+      if (const auto entry = registry.get_storage_nodes().find(id);
+          entry != registry.get_storage_nodes().end()) {
+        synchronize_node(registry, entry->second);
+      }
+    }
+  }
+  if (std::ranges::count(changed_nodes, NodeId()) != 0) {
+    synchronize_services(registry);
+  }
+}
+
+void MembershipMonitor::synchronize_node(const NodeRegistry& registry,
+                                         const proto::StorageNodeRecord& record) {
+  const auto [position, is_new] = nodes_.try_emplace(NodeId(record.id()));
+  MonitoredNode& node = position->second;
+  adopt_record(registry, record, node);
+  if (is_new) {
+    node.space = record.registration().space();
+  }
+  publish_node(node);
+}
+
+void MembershipMonitor::synchronize_services(const NodeRegistry& registry) {
   for (const auto& [key, registration] : registry.get_services()) {
     services_[key].registration = registration;
   }

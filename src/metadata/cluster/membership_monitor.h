@@ -30,6 +30,10 @@ class MembershipMonitor {
   // Adopts the changes of `registry`. A node that is new to this monitor is presumed up.
   void synchronize_registry(const NodeRegistry& registry);
 
+  // The same for a part of ClusterStateMachine::get_changed_nodes(), except that it has no effect
+  // on is_synchronized_in().
+  void synchronize_nodes(const NodeRegistry& registry, std::span<const NodeId> changed_nodes);
+
   // Starts an incarnation of a known node, which has yet to reconcile.
   void record_registration(const proto::StorageHeartbeatRequest& request,
                            bool is_provisional = false);
@@ -54,6 +58,9 @@ class MembershipMonitor {
 
   // Whether a view of `known_version` was made after the last synchronize_registry().
   bool is_synchronized_in(const proto::ViewVersion& known_version) const;
+
+  // Above 0 in a large cluster. See ClusterView::retry_jitter_ms.
+  Duration get_retry_jitter() const;
 
   proto::Membership make_membership(const proto::GetMembershipRequest& request = {}) const;
 
@@ -89,7 +96,8 @@ class MembershipMonitor {
 
   // Whether writes remain possible while the flapping nodes are reported down.
   bool has_enough_stable_hosts() const;
-  Duration get_retry_jitter() const;
+  void synchronize_node(const NodeRegistry& registry, const proto::StorageNodeRecord& record);
+  void synchronize_services(const NodeRegistry& registry);
   void record_heartbeat(Liveness& liveness);
   void adopt_record(const NodeRegistry& registry, const proto::StorageNodeRecord& record,
                     MonitoredNode& node);
@@ -109,6 +117,7 @@ class MembershipMonitor {
   bool are_domains_outdated_ = false;
   Duration time_since_first_heartbeat_{};  // The latest one of a node that was presumed up.
   std::map<NodeId, MonitoredNode> nodes_;
+  std::vector<NodeId> replaced_nodes_;  // They depend on the records of other nodes.
   std::map<uint64_t, NodeId> nodes_by_change_count_;
   std::map<ServiceKey, MonitoredService> services_;
 };

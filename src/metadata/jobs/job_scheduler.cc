@@ -63,12 +63,16 @@ void JobScheduler::record_map_changes(std::span<const MapId> maps) {
 }
 
 void JobScheduler::refresh_conditions(const HashMap<NodeId, StorageNode>& nodes, size_t shard_count,
-                                      uint64_t live_bytes) {
+                                      uint64_t live_bytes, std::optional<uint64_t> change_count) {
   if (get_time() < next_refresh_time_) {
     return;
   }
   next_refresh_time_ = get_time() + options_.refresh_interval;
-  cluster_.record_sample(nodes, live_bytes);
+  const bool has_changed =
+      !change_count || std::exchange(sampled_change_count_, change_count) != change_count;
+  if (has_changed) {
+    cluster_.record_sample(nodes, live_bytes);
+  }
   for (const auto& [id, fragment_count] : state_.references.get_fragment_counts()) {
     if (!nodes.empty() && !nodes.contains(id)) {
       cluster_.record_unknown_node(id);
@@ -78,7 +82,7 @@ void JobScheduler::refresh_conditions(const HashMap<NodeId, StorageNode>& nodes,
   remove_silent_workers();
   repairs_.advance_sweep();
   spreads_.advance_sweep(nodes);
-  moves_.record_sample(nodes, shard_count, compactions_.has_recent_cleaning());
+  moves_.record_sample(nodes, shard_count, compactions_.has_recent_cleaning(), has_changed);
 }
 
 std::vector<uint64_t> JobScheduler::record_poll(const proto::PollJobRequest& request) {

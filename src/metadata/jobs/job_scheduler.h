@@ -33,9 +33,9 @@ class JobScheduler {
   void set_down_time(NodeId node, Instant time) { cluster_.set_down_time(node, time); }
 
   // Samples the nodes, ends timed-out claims and advances the repair sweep, unless it did so
-  // recently.
+  // recently. It skips the sample if `change_count` is that of the last one.
   void refresh_conditions(const HashMap<NodeId, StorageNode>& nodes, size_t shard_count,
-                          uint64_t live_bytes);
+                          uint64_t live_bytes, std::optional<uint64_t> change_count = {});
 
   // Extends and ends the claims of a session, unless a later poll has superseded `request`.
   // Returns the jobs that the session must cancel.
@@ -91,6 +91,7 @@ class JobScheduler {
   RebalancePlanner moves_{state_, cluster_.get_domains(), options_};
   std::map<SessionId, Worker> workers_;
   uint64_t job_count_ = 0;
+  std::optional<uint64_t> sampled_change_count_;
   Instant next_refresh_time_ = Instant::min();
 };
 

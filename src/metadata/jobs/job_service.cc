@@ -59,7 +59,7 @@ Status JobService::refresh_scheduler(SessionId session) {
     scheduler_->set_measurement_scopes(*std::move(scopes));
   }
   scheduler_->refresh_conditions(cluster_.get_storage_nodes(), cluster_.get_shards().size(),
-                                 cluster_.get_live_bytes());
+                                 cluster_.get_live_bytes(), cluster_.get_storage_change_count());
   return {};
 }
 

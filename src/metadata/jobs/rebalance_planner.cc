@@ -23,8 +23,12 @@ int64_t get_fragment_size(const Chunk& chunk) {
 }  // namespace
 
 void RebalancePlanner::record_sample(const HashMap<NodeId, StorageNode>& nodes, size_t shard_count,
-                                     bool is_cleaning) {
+                                     bool is_cleaning, bool have_nodes_changed) {
   shard_count_ = std::max<size_t>(shard_count, 1);
+  if (std::exchange(was_cleaning_, is_cleaning) == is_cleaning && !have_nodes_changed &&
+      is_balanced_) {
+    return;
+  }
   std::erase_if(recent_moves_, [now = get_time()](const Move& move) { return move.expiry <= now; });
   load_nodes(nodes, is_cleaning);
   for (const Move& move : recent_moves_) {
@@ -37,8 +41,10 @@ void RebalancePlanner::record_sample(const HashMap<NodeId, StorageNode>& nodes, 
     }
   }
   std::ranges::sort(emptier_participants_);
-  if (std::ranges::none_of(nodes_,
-                           [](const auto& entry) { return entry.second.is_off_target(); })) {
+  const bool is_on_target =
+      std::ranges::none_of(nodes_, [](const auto& entry) { return entry.second.is_off_target(); });
+  is_balanced_ = is_on_target && recent_moves_.empty();
+  if (is_on_target) {
     queue_.clear();
   } else if (queue_.empty()) {
     const auto enqueue_chunks = [&](auto /*segments*/, const ChunkTable& chunks) {

@@ -21,7 +21,7 @@ class RebalancePlanner {
 
   // Adopts the nodes' space, and finds more chunks to examine.
   void record_sample(const HashMap<NodeId, StorageNode>& nodes, size_t shard_count,
-                     bool is_cleaning);
+                     bool is_cleaning, bool have_nodes_changed);
   bool is_active() const { return is_requested_ || !recent_moves_.empty(); }
 
   // The job has a destination. Its chunk stays claimed until release_job().
@@ -57,6 +57,8 @@ class RebalancePlanner {
   const JobOptions& options_;
   size_t shard_count_ = 1;
   bool is_requested_ = false;  // By an operator.
+  bool was_cleaning_ = false;
+  bool is_balanced_ = false;  // In the last sample, which no recent move has affected.
   HashMap<NodeId, Node> nodes_;
   std::vector<NodeId> emptier_participants_;  // Those below the average that have space.
   size_t destination_cursor_ = 0;

@@ -16,7 +16,10 @@ bool has_lost_data(const MapState& map) {
 
 void DestageAdvisor::refresh_conditions() {
   refresh_unusable_nodes();
-  domains_.update(cluster_.get_storage_nodes());
+  if (const uint64_t count = cluster_.get_storage_change_count();
+      std::exchange(storage_change_count_, count) != count) {
+    domains_.update(cluster_.get_storage_nodes());
+  }
   tail_limit_ = compute_tail_limit();
 }
 

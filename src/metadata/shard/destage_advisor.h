@@ -34,6 +34,7 @@ class DestageAdvisor {
   const ClusterClient& cluster_;
   const ShardOptions& options_;
   FailureDomainMap domains_;
+  std::optional<uint64_t> storage_change_count_;  // Of the view in `domains_`.
   HashMap<NodeId, Instant> down_times_;
   HashSet<NodeId> unusable_nodes_;    // Only nodes with referenced fragments.
   size_t tail_limit_ = kNoTailLimit;  // A tail of at least this length is destaged.

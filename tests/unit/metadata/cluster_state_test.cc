@@ -1,7 +1,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "metadata/cluster/cluster_state_machine.h"
+#include "metadata/cluster/membership_monitor.h"
 #include "protocol/volume_methods.h"
 
 namespace caldera {
@@ -126,7 +129,45 @@ TEST_F(ClusterStateTest, VolumeOperationIsNoMembershipChange) {
   ASSERT_TRUE(run_operation(make_create("request", {"volume"})));
   EXPECT_EQ(machine->get_membership_change_count(), change_count);
   ASSERT_TRUE(register_node("node", "host", "disk"));
+  EXPECT_EQ(machine->get_changed_nodes().size(), 1);
+  ASSERT_TRUE(register_node("node", "host", "other disk"));
   EXPECT_GT(machine->get_membership_change_count(), change_count);
+  EXPECT_TRUE(machine->get_changed_nodes().empty());
+}
+
+TEST_F(ClusterStateTest, ChangedNodesGiveTheMembershipOfAFullSynchronization) {
+  Command activation;
+  activation.mutable_activate_format()->set_format_version(kNewestFormatVersion);
+  ASSERT_TRUE(apply_command(activation));
+  std::mt19937 random(1);
+  const auto draw_name = [&](std::string_view prefix) {
+    return fmt::format("{}{}", prefix, random() % 6);
+  };
+  MembershipMonitor full({}, 1);
+  MembershipMonitor incremental({}, 1);
+  size_t partial_count = 0;
+  for (int step = 0; step < 500; ++step) {
+    const uint64_t change_count = machine->get_membership_change_count();
+    const size_t node_count = machine->get_changed_nodes().size();
+    const std::string name = draw_name("node");
+    const auto* const current = get_state().nodes.find_storage_node(name);
+    const std::string disk = current == nullptr || step % 3 == 0
+                                 ? draw_name("disk")
+                                 : current->registration().disk_uuid();
+    ASSERT_TRUE(register_node(name, draw_name("host"), disk, fmt::format("s:{}", step + 1)));
+    full.synchronize_registry(get_state().nodes);
+    if (machine->get_membership_change_count() == change_count) {
+      incremental.synchronize_nodes(get_state().nodes,
+                                    machine->get_changed_nodes().subspan(node_count));
+      ++partial_count;
+    } else {
+      incremental.synchronize_registry(get_state().nodes);
+    }
+    ASSERT_EQ(incremental.make_membership().SerializeAsString(),
+              full.make_membership().SerializeAsString())
+        << "step=" << step;
+  }
+  EXPECT_GT(partial_count, 100);
 }
 
 TEST_F(ClusterStateTest, IgnoresSecondBootstrap) {

@@ -1,0 +1,151 @@
+// Clusters of over 100 nodes, whose control traffic has jitter, and which have hosts with 12 disks.
+#include <gmock/gmock.h>
+
+#include <ranges>
+
+#include "base/counters.h"
+#include "chunk/storage_link_monitor.h"
+#include "cluster/fault_fixture.h"
+#include "gateway/storage_access_probe.h"
+#include "management/check.h"
+#include "management/maintenance.h"
+
+namespace caldera {
+namespace {
+
+using management::Health;
+
+class LargeClusterTest : public FaultFixture {
+ protected:
+  static constexpr uint32_t kHostCount = 30;
+  static constexpr uint32_t kNodesPerHost = 12;
+  static constexpr uint32_t kNodeCount = kHostCount * kNodesPerHost;
+
+  nbd::Client& start_large_cluster() {
+    return start_with_data({.storage_node_count = kNodeCount,
+                            .rack_count = 15,
+                            .storage_nodes_per_host = kNodesPerHost,
+                            .gateway_count = 1,
+                            .metadata = {.initial_shard_count = 4}});
+  }
+
+  std::vector<std::string> list_host_nodes(uint32_t host_index) {
+    std::vector<std::string> names(kNodesPerHost);
+    for (uint32_t index = 0; index < kNodesPerHost; ++index) {
+      names[index] = fmt::format("storage-{}", host_index * kNodesPerHost + index);
+    }
+    return names;
+  }
+
+  // Returns how much a counter of all processes increases during `function`.
+  static uint64_t measure_counter(const std::string& name, const auto& function) {
+    const uint64_t initial_value = read_counters()[name];
+    function();
+    return read_counters()[name] - initial_value;
+  }
+
+  void wait_until_healthy() {
+    for (int attempt = 0; attempt < 60 && get_status().health != Health::kOk; ++attempt) {
+      run_for(1s);
+    }
+    ASSERT_THAT(get_status().problems, testing::IsEmpty());
+  }
+};
+
+TEST_F(LargeClusterTest, ProbeOrderStartsWithARunningNodeOfEachHost) {
+  HashMap<NodeId, StorageNode> nodes;
+  for (uint32_t index = 0; index < kNodeCount; ++index) {
+    const uint32_t serial = 1 + index % kNodesPerHost;
+    nodes[make_node_id(HostId(1 + index / kNodesPerHost), serial)].info.set_is_up(serial > 9);
+  }
+
+  const ProbeOrder order = make_probe_order(nodes, /*seed=*/7);
+
+  ASSERT_EQ(order.host_count, kHostCount);
+  EXPECT_EQ(std::set(order.nodes.begin(), order.nodes.end()).size(), kNodeCount);
+  std::set<HostId> hosts;
+  for (const NodeId node : order.nodes | std::views::take(kHostCount)) {
+    EXPECT_TRUE(nodes.at(node).info.is_up());
+    EXPECT_TRUE(hosts.insert(get_host_id(node)).second);
+  }
+}
+
+TEST_F(LargeClusterTest, FirstLinkReportOfAGatewayHasAllNodesOfACutHost) {
+  start_large_cluster();
+  get_links().partition({"gateway-0"}, list_host_nodes(17));
+  get_process(NodeRole::kGateway).restart();
+  run_for(3s);
+
+  ASSERT_TRUE(run(management::assess_stop(cluster->make_context(), {.names = {"storage-0"}})));
+
+  const management::ClusterStatus status = get_status();
+  const auto gateway = std::ranges::find(status.nodes, "gateway-0", &management::NodeInfo::name);
+  EXPECT_EQ(gateway->unreachable_nodes.size(), kNodesPerHost);
+}
+
+TEST_F(LargeClusterTest, AccessProbePingsASampleAndDetectsIsolation) {
+  start_large_cluster();
+  ClusterClient& client = cluster->make_context().cluster;
+  const auto measure_isolation = [&]() -> Task<bool> {
+    CALDERA_ASSERT(co_await client.refresh_view());
+    const FailureDetector detector(client);
+    StorageAccessProbe probe(client, detector);
+    co_return co_await probe.measure_storage_isolation();
+  };
+
+  EXPECT_LT(
+      measure_counter("rpc_connections_opened", [&] { EXPECT_FALSE(run(measure_isolation())); }),
+      2 * StorageAccessProbe::kMaxSampleCount);
+  for (uint32_t host_index = 0; host_index < kHostCount; ++host_index) {
+    get_links().partition({cluster->get_client().get_name()}, list_host_nodes(host_index));
+  }
+  EXPECT_TRUE(run(measure_isolation()));
+}
+
+TEST_F(LargeClusterTest, StorageNodesThatStartWithoutAQuorumSlowTheirRetries) {
+  nbd::Client& client = start_large_cluster();
+  get_process(NodeRole::kMetadata, 0).crash();
+  get_process(NodeRole::kMetadata, 1).crash();
+  for (const simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
+    node->process.restart();
+  }
+  run_for(20s);
+
+  // With a retry every 50 ms, each node caused over 200 messages in this time.
+  EXPECT_LT(measure_counter("rpc_messages_sent", [&] { run_for(10s); }), 50 * kNodeCount);
+
+  get_process(NodeRole::kMetadata, 0).restart();
+  get_process(NodeRole::kMetadata, 1).restart();
+  wait_until_healthy();
+  EXPECT_EQ(read_block(client, 0), make_block('a'));
+}
+
+TEST_F(LargeClusterTest, ViewFromANewLeaderFollowsARackThatRestarts) {
+  nbd::Client& client = start_large_cluster();
+  const auto count_down_nodes = [&] {
+    return std::ranges::count_if(cluster->make_context().cluster.get_storage_nodes(),
+                                 [](const auto& entry) { return !entry.second.info.is_up(); });
+  };
+  auto rack = cluster->get_nodes(NodeRole::kStorage);
+  std::erase_if(rack, [](const simulation::Node* node) { return node->rack != "rack-3"; });
+  Process& leader = cluster->get_node(find_leader(0)).process;
+
+  leader.crash();
+  std::ranges::for_each(rack, [](simulation::Node* node) { node->process.crash(); });
+  run_for(15s);
+  EXPECT_EQ(cluster->make_context().cluster.get_storage_nodes().size(), kNodeCount);
+  EXPECT_EQ(count_down_nodes(), rack.size());
+  EXPECT_TRUE(write_block(client, 0, 'b'));
+
+  leader.restart();
+  std::ranges::for_each(rack, [](simulation::Node* node) { node->process.restart(); });
+  wait_until_healthy();
+  run_for(2s);
+  EXPECT_EQ(count_down_nodes(), 0);
+  EXPECT_EQ(read_block(client, 0), make_block('b'));
+  EXPECT_THAT(run(management::check_cluster(cluster->make_context(), {})).value().problems,
+              testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace caldera

@@ -42,7 +42,7 @@ add_precompiled_header(
           caldera_runtime caldera_wal)
 add_precompiled_header(
   protocol HEADERS ${protocol_headers} LIBRARIES caldera_protocol
-  TARGETS caldera_blockmap caldera_chunk caldera_gateway caldera_metadata caldera_relay
+  TARGETS caldera_backup caldera_blockmap caldera_chunk caldera_gateway caldera_metadata caldera_relay
           caldera_storage caldera_test_support caldera_worker)
 add_precompiled_header(
   management HEADERS ${management_headers} LIBRARIES caldera_protocol

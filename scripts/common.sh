@@ -52,9 +52,9 @@ install_packages_without_services() (
 
 install_build_packages() {
   install_packages ccache clang-19 cmake lld-19 ninja-build protobuf-compiler \
-    libabsl-dev libboost1.81-dev libcli11-dev libfmt-dev libgmock-dev libgtest-dev \
-    libipsec-mb-dev libisal-dev libjemalloc-dev libnl-genl-3-dev libprotobuf-dev libspdlog-dev \
-    libssl-dev libtomlplusplus-dev liburing-dev nlohmann-json3-dev
+    libabsl-dev libboost1.81-dev libcli11-dev libcurl4-openssl-dev libfmt-dev libgmock-dev \
+    libgtest-dev libipsec-mb-dev libisal-dev libjemalloc-dev libnl-genl-3-dev libprotobuf-dev \
+    libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev libzstd-dev nlohmann-json3-dev
 }
 
 install_lint_packages() {

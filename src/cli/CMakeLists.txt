@@ -1,4 +1,4 @@
-add_caldera_module(cli caldera_api caldera_bench caldera_gateway caldera_metadata caldera_relay
+add_caldera_module(cli caldera_api caldera_backup caldera_bench caldera_gateway caldera_metadata caldera_relay
                    caldera_storage caldera_worker)
 
 # Only the C library, OpenSSL and libisal.so.2 are linked dynamically. A copy of the last next to

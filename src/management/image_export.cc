@@ -3,6 +3,7 @@
 #include "management/map_scanner.h"
 #include "management/snapshots.h"
 #include "management/targets.h"
+#include "runtime/semaphore.h"
 
 namespace caldera::management {
 namespace {
@@ -123,7 +124,8 @@ class SnapshotExport {
           }
         }));
     CO_RETURN_IF_ERROR(image_.begin(snapshot_));
-    TransferWindow window;
+    Semaphore write_order(1);
+    TransferWindow window(kTransferWindowSize);
     for (const ComparedRange& range : ranges) {
       if (range.is_zero) {
         CO_RETURN_IF_ERROR(image_.write_zeroes(range.offset, range.length));
@@ -132,18 +134,22 @@ class SnapshotExport {
       const uint64_t end = range.offset + range.length;
       for (uint64_t offset = range.offset; offset < end; offset += kMaxTransferSize) {
         const uint64_t size = std::min(kMaxTransferSize, end - offset);
-        CO_RETURN_IF_ERROR(
-            co_await window.start_transfer(size, copy_range(*disk.view, offset, size)));
+        CO_RETURN_IF_ERROR(co_await window.start_transfer(
+            size, copy_range(*disk.view, offset, size, write_order)));
       }
     }
     CO_RETURN_IF_ERROR(co_await window.finish_transfers());
     co_return copied_bytes_;
   }
 
-  Task<Status> copy_range(MapView& view, uint64_t offset, uint64_t size) {
-    CO_ASSIGN_OR_RETURN(
-        const BufferChain blocks,
-        co_await view.read_blocks(offset / kBlockSize, divide_round_up(offset + size, kBlockSize)));
+  Task<Status> copy_range(MapView& view, uint64_t offset, uint64_t size, Semaphore& write_order) {
+    std::optional<Result<BufferChain>> result;
+    TaskScope read;
+    read.spawn(store_result(
+        view.read_blocks(offset / kBlockSize, divide_round_up(offset + size, kBlockSize)), result));
+    const Semaphore::Permit permit = co_await write_order.acquire();
+    co_await read.join();
+    CO_ASSIGN_OR_RETURN(const BufferChain blocks, std::move(result).value());
     stall_detector_.record_progress();
     options_.report_progress(copied_bytes_ += size, total_bytes_);
     co_return image_.write(offset, flatten_chain(blocks).get_bytes().first(size));

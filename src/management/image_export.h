@@ -24,7 +24,7 @@ struct ExportedSnapshot {
   uint64_t size_bytes = 0;
 };
 
-// It gets begin(), and then disjoint ranges in any order.
+// It gets begin(), and then disjoint ranges. Those of write() ascend.
 class ImageSink {
  public:
   virtual ~ImageSink() = default;

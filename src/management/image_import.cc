@@ -77,8 +77,9 @@ Task<Result<uint64_t>> upload_image(Context context, nbd::ReconnectingClient& cl
   const Duration timeout = context.deadline - get_time();
   uint64_t byte_count = 0;
   StallDetector stall_detector(timeout, interruption);
-  TransferWindow window;
+  TransferWindow window(kTransferWindowSize);
   while (true) {
+    CO_RETURN_IF_ERROR(co_await image.wait_for_extent());
     CO_ASSIGN_OR_RETURN(const ImageSource::Extent extent, image.read_next_extent());
     if (!extent.data.empty()) {
       CO_RETURN_IF_ERROR(co_await window.start_transfer(

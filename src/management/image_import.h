@@ -19,6 +19,9 @@ class ImageSource {
 
   virtual uint64_t get_size() const = 0;
 
+  // Precedes each read_next_extent(), for a source that does not block.
+  virtual Task<Status> wait_for_extent() { co_return Status(); }
+
   // Returns disjoint extents in any order, and then one without data. All other bytes are zero. An
   // extent may pad the image with zeros to kVolumeSizeAlignment. An error invalidates all of them.
   virtual Result<Extent> read_next_extent() = 0;

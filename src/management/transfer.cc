@@ -5,12 +5,6 @@
 #include "management/requests.h"
 
 namespace caldera::management {
-namespace {
-
-constexpr uint64_t kWindowSize = 8 * kMaxTransferSize;
-constexpr size_t kMaxTransferCount = 256;
-
-}  // namespace
 
 StallDetector::StallDetector(Duration timeout, Interruption interruption) {
   detector_.spawn(report_stall(timeout, std::move(interruption)));
@@ -29,29 +23,6 @@ Task<> StallDetector::report_stall(Duration timeout, Interruption interruption) 
 
 std::string make_temporary_name(const Context& context, std::string_view prefix) {
   return fmt::format("{}{}", prefix, boost::algorithm::hex_lower(generate_request_id(context)));
-}
-
-Task<Status> TransferWindow::start_transfer(uint64_t size, Task<Status> transfer) {
-  while (transfers_.size() >= kMaxTransferCount || total_size_ + size > kWindowSize) {
-    co_await transfers_.wait_for_next();
-  }
-  if (status_) {
-    total_size_ += size;
-    transfers_.spawn(run_transfer(size, std::move(transfer)));
-  }
-  co_return status_;
-}
-
-Task<Status> TransferWindow::finish_transfers() {
-  co_await transfers_.join();
-  co_return status_;
-}
-
-Task<> TransferWindow::run_transfer(uint64_t size, Task<Status> transfer) {
-  if (Status status = co_await transfer; status_) {
-    status_ = std::move(status);
-  }
-  total_size_ -= size;
 }
 
 }  // namespace caldera::management

@@ -6,10 +6,12 @@
 #include "base/units.h"
 #include "management/context.h"
 #include "runtime/future.h"
+#include "runtime/transfer_window.h"
 
 namespace caldera::management {
 
 inline constexpr uint64_t kMaxTransferSize = 8 * kMiB;
+inline constexpr uint64_t kTransferWindowSize = 8 * kMaxTransferSize;
 
 // Once it is set, an operation stops, removes what it has created, and fails with that error.
 using Interruption = Future<Error>;
@@ -46,21 +48,5 @@ class StallDetector {
 
 // Returns `prefix` with a random suffix.
 std::string make_temporary_name(const Context& context, std::string_view prefix);
-
-// Bounds the number and the total size of the transfers in progress, and keeps the first error.
-class TransferWindow {
- public:
-  // Fails without starting `transfer` once an earlier one has failed.
-  Task<Status> start_transfer(uint64_t size, Task<Status> transfer);
-
-  Task<Status> finish_transfers();
-
- private:
-  Task<> run_transfer(uint64_t size, Task<Status> transfer);
-
-  Status status_;
-  uint64_t total_size_ = 0;
-  TaskScope transfers_;
-};
 
 }  // namespace caldera::management

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import Cluster, run_caldera
+from harness.s3_server import Bucket, S3Server, run_s3_server
 from harness.scheduling import LongestFirstPlugin
 from harness.stored_state import FIXTURE_DIRECTORY, reserve_fixture_subnet
 from harness.temporary import create_directory, run_cluster
@@ -63,3 +64,17 @@ def scratch_directory() -> Iterator[Path]:
     """Like tmp_path, but deleted after the test."""
     with create_directory() as directory:
         yield directory
+
+
+@pytest.fixture
+def s3_server() -> Iterator[S3Server]:
+    with run_s3_server() as server:
+        yield server
+
+
+@pytest.fixture
+def bucket(s3_server: S3Server, monkeypatch: pytest.MonkeyPatch) -> Bucket:
+    """An empty bucket, which the commands of this test use."""
+    new_bucket = s3_server.create_bucket()
+    monkeypatch.setenv("CALDERA_S3_CONFIG", str(new_bucket.config_path))
+    return new_bucket

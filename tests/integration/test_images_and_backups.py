@@ -55,7 +55,6 @@ def test_import_and_export_skip_zeros(cluster: Cluster, scratch_directory: Path)
     absent = scratch_directory / "absent"
     cluster.run("volume", "export", "vm@absent", absent, expected_status=1)
     assert not list(scratch_directory.glob("absent*"))
-    assert "stdout" in cluster.run("volume", "export", "vm", "-", expected_status=2).stderr
 
     cluster.kill_nodes(*cluster.get_node_names("gateway"))
     cluster.run("volume", "import", source, "incomplete", "--timeout", 20, expected_status=1)

@@ -1,142 +1,131 @@
-// The commands that copy volumes to and from files: raw images and backups.
+// The commands that copy volumes to and from raw images and backups.
 #include <boost/algorithm/hex.hpp>
-#include <csignal>
 
-#include "cli/cluster_operation.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/reports.h"
+#include "cli/commands/repository_commands.h"
+#include "cli/config/s3_config.h"
 #include "cli/images/backup_chain.h"
 #include "cli/images/format_detection.h"
 #include "cli/images/image_file.h"
-#include "cli/nbd_tls.h"
+#include "cli/images/s3_image.h"
 #include "cli/size.h"
+#include "cli/transfer.h"
 
 namespace caldera::cli {
 namespace {
 
+using management::Context;
+using management::ExportOptions;
 using management::Interruption;
 
-// The Task returns the bytes that it has copied. SIGTERM, SIGINT and SIGHUP set the Interruption.
-using TransferFactory =
-    std::function<Task<Result<uint64_t>>(management::Context, Network& nbd_network, Interruption)>;
-
-// A transfer can take hours, so it outlasts the reboot of a gateway's host.
-constexpr Duration kStepTimeout = 5min;
-
-struct Arguments {
-  std::string name;
-  std::string path;
+struct Arguments : RepositoryArguments {
   std::optional<std::string> base_path;
   bool is_base_trusted = false;
   bool is_raw = false;
+  std::optional<uint64_t> size_bytes;
 };
 
-// Both the kernel and the shell send SIGHUP when a terminal closes, so only the first one counts.
-void handle_hangup(int /*signal_number*/) {
-  if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) {
-    std::raise(SIGTERM);
-  }
+Status import_from_source(const GlobalOptions& options, std::string_view verb,
+                          const std::string& name, management::ImageSource& image,
+                          ProgressBar& progress) {
+  return run_transfer(options, {verb, name}, [&](auto context, EventLoop& loop, auto interruption) {
+    return import_volume(context, loop, interruption, options, name, image, progress);
+  });
 }
 
-Task<> report_signal(EventLoop& loop, Interruption interruption) {
-  if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) {  // It stays ignored under nohup.
-    std::signal(SIGHUP, handle_hangup);
-  }
-  co_await loop.wait_for_termination_signal();
-  std::signal(SIGHUP, SIG_IGN);
-  // The cleanup needs the cluster. A second signal ends the process without it.
-  std::signal(SIGINT, SIG_DFL);
-  std::signal(SIGTERM, SIG_DFL);
-  interruption.set_value({ErrorCode::kUnavailable, "interrupted by a signal"});
-}
-
-Task<Result<uint64_t>> transfer_until_signal(management::Context context, EventLoop& loop,
-                                             const TransferFactory& make_task) {
-  const Interruption interruption;
-  TaskScope scope;
-  scope.spawn(report_signal(loop, interruption));
-  co_return co_await make_task(context, loop.get_network(), interruption);
-}
-
-Result<uint64_t> run_transfer(const GlobalOptions& options, const TransferFactory& make_task) {
-  return run_with_cluster(options.get_timeout(kStepTimeout), options,
-                          [&](management::Context context, EventLoop& loop) {
-                            return transfer_until_signal(context, loop, make_task);
-                          });
-}
-
-void print_transfer(const GlobalOptions& options, std::string_view verb, const std::string& name,
-                    uint64_t size_bytes, uint64_t copied_bytes) {
-  if (options.prints_json) {
-    print_json({{"name", name}, {"size_bytes", size_bytes}, {"copied_bytes", copied_bytes}});
-  } else {
-    print_line(fmt::format("{} {}: {} of data in {}", verb, name, format_size(copied_bytes),
-                           format_size(size_bytes)));
-  }
-}
-
-Status import_volume(const GlobalOptions& options, std::string_view verb, const std::string& name,
-                     management::ImageSource& image, ProgressBar& progress) {
-  ASSIGN_OR_RETURN(const TlsStarter start_tls, load_nbd_tls_starter(options));
-  ASSIGN_OR_RETURN(const uint64_t copied_bytes,
-                   run_transfer(options, [&](auto context, Network& network, auto interruption) {
-                     return management::import_image(context, network, start_tls, image, name,
-                                                     interruption);
-                   }));
-  progress.erase_bar();
-  print_transfer(options, verb, name, image.get_size(), copied_bytes);
-  return {};
+template <typename Writer>
+Task<Result<TransferResult>> write_image(Context context, std::string source, Writer image,
+                                         ExportOptions options) {
+  ProgressBar progress;
+  options.report_progress = std::bind_front(&ProgressBar::show_progress, &progress);
+  CO_ASSIGN_OR_RETURN(const uint64_t copied_bytes,
+                      co_await management::export_image(context, source, image, options));
+  CO_RETURN_IF_ERROR(image.commit());
+  co_return TransferResult{image.get_size(), copied_bytes};
 }
 
 // The file is created once signals are handled, so that only SIGKILL leaves a partial file.
 template <typename Writer>
-Task<Result<uint64_t>> write_image_file(management::Context context, const Arguments& arguments,
-                                        management::ExportOptions options, uint64_t& size_bytes,
-                                        const auto&... writer_arguments) {
+Task<Result<TransferResult>> write_image_file(Context context, const Arguments& arguments,
+                                              ExportOptions options,
+                                              const auto&... writer_arguments) {
   CO_ASSIGN_OR_RETURN(OutputFile file, OutputFile::create(arguments.path));
-  Writer image(file, writer_arguments...);
-  ProgressBar progress;
-  options.report_progress = std::bind_front(&ProgressBar::show_progress, &progress);
-  CO_ASSIGN_OR_RETURN(const uint64_t copied_bytes,
-                      co_await management::export_image(context, arguments.name, image, options));
-  CO_RETURN_IF_ERROR(image.commit());
-  size_bytes = image.get_size();
-  co_return copied_bytes;
+  co_return co_await write_image(context, arguments.name, Writer(file, writer_arguments...),
+                                 options);
 }
 
-template <typename Writer>
-Status export_to_file(const GlobalOptions& options, std::string_view verb,
-                      const Arguments& arguments,
-                      const std::optional<management::ExportedSnapshot>& base,
-                      const auto&... writer_arguments) {
-  uint64_t size_bytes = 0;
-  ASSIGN_OR_RETURN(
-      const uint64_t copied_bytes,
-      run_transfer(options, [&](auto context, Network& /*nbd_network*/, auto interruption) {
-        return write_image_file<Writer>(context, arguments,
-                                        {.base = base, .interruption = interruption}, size_bytes,
-                                        writer_arguments...);
-      }));
-  print_transfer(options, verb, arguments.name, size_bytes, copied_bytes);
-  return {};
+Result<backup::S3Options> load_s3_options(const GlobalOptions& options,
+                                          const Arguments& arguments) {
+  ASSIGN_OR_RETURN(S3Config config, load_s3_config(arguments.s3_config_path, KeyUse::kUnused));
+  config.options.timeout = options.get_timeout(config.options.timeout);
+  return config.options;
 }
 
 Status run_import(const GlobalOptions& options, const Arguments& arguments) {
+  if (arguments.size_bytes.has_value() != (arguments.path == kStandardStreamName)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--size is required if FILE is \"-\", and invalid otherwise");
+  }
+  ProgressBar progress;
+  if (arguments.size_bytes) {
+    RETURN_IF_ERROR(check_standard_input());
+    StreamImageReader image(
+        "the standard input",
+        [](uint64_t /*offset*/, MutableByteSpan bytes) { return read_standard_input(bytes); },
+        *arguments.size_bytes, arguments.is_raw, progress);
+    return import_from_source(options, "Imported", arguments.name, image, progress);
+  }
+  if (is_s3_address(arguments.path)) {
+    ASSIGN_OR_RETURN(const S3Address address, parse_s3_address(arguments.path));
+    ASSIGN_OR_RETURN(const auto s3_options, load_s3_options(options, arguments));
+    ASSIGN_OR_RETURN(const S3Image object, open_s3_image(s3_options, address));
+    StreamImageReader image(arguments.path, object.read, object.size_bytes, arguments.is_raw,
+                            progress);
+    return import_from_source(options, "Imported", arguments.name, image, progress);
+  }
   ASSIGN_OR_RETURN(const InputFile file, InputFile::open(arguments.path));
   if (!arguments.is_raw) {
     RETURN_IF_ERROR(check_image_is_raw(file));
   }
-  ProgressBar progress;
   RawImageReader image(file, progress);
-  return import_volume(options, "Imported", arguments.name, image, progress);
+  return import_from_source(options, "Imported", arguments.name, image, progress);
 }
 
 Status run_export(const GlobalOptions& options, const Arguments& arguments) {
-  return export_to_file<RawImageWriter>(options, "Exported", arguments, std::nullopt);
+  const TransferReport report{"Exported", arguments.name, arguments.path == kStandardStreamName};
+  StreamImageWriter::StreamFactory open_stream;
+  if (report.uses_standard_output) {
+    open_stream = [](uint64_t /*size_bytes*/) { return open_standard_output(); };
+  } else if (is_s3_address(arguments.path)) {
+    ASSIGN_OR_RETURN(const S3Address address, parse_s3_address(arguments.path));
+    ASSIGN_OR_RETURN(const auto s3_options, load_s3_options(options, arguments));
+    open_stream = std::bind_front(create_s3_image, s3_options, address);
+  }
+  return run_transfer(options, report, [&](Context context, EventLoop&, Interruption interruption) {
+    const ExportOptions export_options{.interruption = std::move(interruption)};
+    return open_stream ? write_image(context, arguments.name, StreamImageWriter(open_stream),
+                                     export_options)
+                       : write_image_file<RawImageWriter>(context, arguments, export_options);
+  });
 }
 
 Status run_create_backup(const GlobalOptions& options, const Arguments& arguments) {
   RETURN_IF_ERROR(management::parse_snapshot_name(arguments.name));
+  if (is_s3_address(arguments.path)) {
+    if (arguments.base_path || arguments.is_base_trusted) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--base and --trust-base are for files: in a repository, the base is the "
+                        "volume's newest backup");
+    }
+    return create_repository_backup(options, arguments);
+  }
+  if (arguments.keep_count || arguments.is_full) {
+    return make_error(ErrorCode::kInvalidArgument, "--keep and --full need an s3:// address");
+  }
+  if (arguments.base_path == kStandardStreamName) {
+    return make_error(ErrorCode::kInvalidArgument, "--base is \"-\", expected a file");
+  }
   std::optional<management::ExportedSnapshot> base_snapshot;
   std::optional<BaseReference> base_reference;
   if (arguments.base_path) {
@@ -146,8 +135,19 @@ Status run_create_backup(const GlobalOptions& options, const Arguments& argument
     base_snapshot = chain.get_backups().front().get_snapshot();
     ASSIGN_OR_RETURN(base_reference, chain.make_reference(arguments.path));
   }
-  return export_to_file<BackupWriter>(options, "Backed up", arguments, base_snapshot,
-                                      base_reference);
+  std::unique_ptr<OutputStream> stream;
+  if (arguments.path == kStandardStreamName) {
+    ASSIGN_OR_RETURN(stream, open_standard_output());
+  }
+  const TransferReport report{"Backed up", arguments.name, stream != nullptr};
+  return run_transfer(options, report, [&](Context context, EventLoop&, Interruption interruption) {
+    const ExportOptions export_options{.base = base_snapshot,
+                                       .interruption = std::move(interruption)};
+    return stream
+               ? write_image(context, arguments.name, BackupWriter(*stream, base_reference),
+                             export_options)
+               : write_image_file<BackupWriter>(context, arguments, export_options, base_reference);
+  });
 }
 
 std::string format_snapshot_time(const BackupReader& backup) {
@@ -155,24 +155,27 @@ std::string format_snapshot_time(const BackupReader& backup) {
 }
 
 TableRow make_backup_row(const BackupReader& backup) {
-  return {backup.get_file().get_path(), format_snapshot_name(backup.get_snapshot().name),
+  return {backup.get_path(), format_snapshot_name(backup.get_snapshot().name),
           format_snapshot_time(backup), backup.get_base() ? "incremental" : "full",
-          format_size(backup.get_file().get_size())};
+          format_size(backup.get_file_size())};
 }
 
 Json make_backup_json(const BackupReader& backup) {
   std::string digest;
   boost::algorithm::hex_lower(backup.get_digest(), std::back_inserter(digest));
-  return {{"file", backup.get_file().get_path().string()},
+  return {{"file", backup.get_path().string()},
           {"snapshot", format_snapshot_name(backup.get_snapshot().name)},
           {"created_at", format_snapshot_time(backup)},
           {"incremental", backup.get_base().has_value()},
           {"size_bytes", backup.get_snapshot().size_bytes},
-          {"file_bytes", backup.get_file().get_size()},
+          {"file_bytes", backup.get_file_size()},
           {"sha256", digest}};
 }
 
 Status run_verify_backup(const GlobalOptions& options, const Arguments& arguments) {
+  if (is_s3_address(arguments.path)) {
+    return verify_repository_backups(options, arguments);
+  }
   ProgressBar progress;
   ASSIGN_OR_RETURN(BackupChain chain, BackupChain::open(arguments.path, progress));
   RETURN_IF_ERROR(chain.verify_contents());
@@ -184,41 +187,70 @@ Status run_verify_backup(const GlobalOptions& options, const Arguments& argument
 }
 
 Status run_restore_backup(const GlobalOptions& options, const Arguments& arguments) {
+  if (is_s3_address(arguments.path)) {
+    return restore_repository_backup(options, arguments);
+  }
   ProgressBar progress;
   ASSIGN_OR_RETURN(BackupChain chain, BackupChain::open(arguments.path, progress));
-  return import_volume(options, "Restored", arguments.name, chain, progress);
+  return import_from_source(options, "Restored", arguments.name, chain, progress);
 }
 
 }  // namespace
 
 void add_volume_transfer_commands(Command& group) {
   Arguments& arguments = group.make_arguments<Arguments>();
-  group.add_command("import", "Create a volume from a raw image", run_import, arguments)
-      .add_text("FILE", arguments.path, "The image file or block device")
-      .add_text("NAME", arguments.name, "The new volume")
-      .add_flag("--raw", arguments.is_raw, "Accept a disk whose contents look like another format");
-  group.add_command("export", "Write a volume or a snapshot to a raw image", run_export, arguments)
-      .add_text("SOURCE", arguments.name, "VOLUME or VOLUME@SNAPSHOT")
-      .add_text("FILE", arguments.path, "The new file, which is sparse");
+  add_s3_config_option(
+      group.add_command("import", "Create a volume from a raw image", run_import, arguments)
+          .add_text("FILE", arguments.path,
+                    "The image file, a block device, s3://BUCKET/OBJECT or -")
+          .add_text("NAME", arguments.name, "The new volume")
+          .add_flag("--raw", arguments.is_raw,
+                    "Accept a disk whose contents look like another format")
+          .add_optional_size("--size", arguments.size_bytes, "The exact size of the image, for -"),
+      arguments);
+  add_s3_config_option(group
+                           .add_command("export", "Write a volume or a snapshot to a raw image",
+                                        run_export, arguments)
+                           .add_text("SOURCE", arguments.name, "VOLUME or VOLUME@SNAPSHOT")
+                           .add_text("FILE", arguments.path,
+                                     "The new file, which is sparse, s3://BUCKET/OBJECT or -"),
+                       arguments);
 }
 
 void add_backup_commands(Command& program) {
   Command group = program.add_group("backup", "Make, verify and restore backups of snapshots");
   Arguments& arguments = group.make_arguments<Arguments>();
-  group.add_command("create", "Write a snapshot to a backup file", run_create_backup, arguments)
-      .add_text("SOURCE", arguments.name, "The snapshot, as VOLUME@SNAPSHOT")
-      .add_text("FILE", arguments.path, "The new file")
-      .add_optional_text("--base", arguments.base_path,
-                         "Store only the changes since this backup file")
-      .add_flag("--trust-base", arguments.is_base_trusted,
-                "Check the chain of --base without reading all of its data");
-  group
-      .add_command("verify", "Check every byte of a backup and its bases", run_verify_backup,
-                   arguments)
-      .add_text("FILE", arguments.path, "The backup file");
-  group.add_command("restore", "Create a volume from a backup", run_restore_backup, arguments)
-      .add_text("FILE", arguments.path, "The backup file")
-      .add_text("NAME", arguments.name, "The new volume");
+  add_s3_config_option(
+      group
+          .add_command("create", "Write a snapshot to a backup file or a repository",
+                       run_create_backup, arguments)
+          .add_text("SOURCE", arguments.name, "The snapshot, as VOLUME@SNAPSHOT")
+          .add_text("FILE", arguments.path, "The new file, s3://BUCKET/PREFIX or -")
+          .add_optional_text("--base", arguments.base_path,
+                             "Store only the changes since this backup file")
+          .add_flag("--trust-base", arguments.is_base_trusted,
+                    "Check the chain of --base without reading all of its data")
+          .add_optional_count(
+              "--keep", arguments.keep_count,
+              "Then delete all but this many of the volume's backups in the repository", 1,
+              management::kMaxKeepCount)
+          .add_flag("--full", arguments.is_full,
+                    "Share no data with the repository's other backups"),
+      arguments);
+  add_s3_config_option(
+      group
+          .add_command("verify", "Check every byte of a backup and its bases, or of a repository",
+                       run_verify_backup, arguments)
+          .add_text("FILE", arguments.path,
+                    "The backup file, s3://BUCKET/PREFIX[/VOLUME@SNAPSHOT] or -"),
+      arguments);
+  add_s3_config_option(
+      group.add_command("restore", "Create a volume from a backup", run_restore_backup, arguments)
+          .add_text("FILE", arguments.path,
+                    "The backup file, s3://BUCKET/PREFIX/VOLUME@SNAPSHOT or -")
+          .add_text("NAME", arguments.name, "The new volume"),
+      arguments);
+  add_repository_commands(group);
 }
 
 }  // namespace caldera::cli

@@ -106,6 +106,13 @@ void TomlReader::reject_value(const std::string& key, std::string_view expectati
   }
 }
 
+std::string TomlReader::get_secret(const std::string& key) {
+  if (const auto position = entries_.find(key); position != entries_.end()) {
+    position->second.source_text = "(hidden)";
+  }
+  return get_text(key);
+}
+
 std::string TomlReader::get_text(const std::string& key) {
   if (const auto* integer = find_value<int64_t>(key)) {
     return std::to_string(*integer);

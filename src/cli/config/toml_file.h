@@ -34,7 +34,8 @@ class TomlReader {
 
   bool contains(const std::string& key) const { return entries_.contains(key); }
 
-  std::string get_text(const std::string& key);  // Not empty. An integer is text too.
+  std::string get_text(const std::string& key);    // Not empty. An integer is text too.
+  std::string get_secret(const std::string& key);  // The same, but no error shows the value.
   uint32_t get_count(const std::string& key, uint32_t minimum, uint32_t maximum);
 
   // Accepts an integer, or a string for parse_size().

@@ -15,7 +15,7 @@ Result<std::filesystem::path> resolve_path(const std::filesystem::path& path) {
 
 Result<BackupReader> open_base(const std::vector<BackupReader>& successors) {
   const BackupReader& backup = successors.back();
-  ASSIGN_OR_RETURN(auto path, resolve_path(backup.get_file().get_path()));
+  ASSIGN_OR_RETURN(auto path, resolve_path(backup.get_path()));
   path.replace_filename(backup.get_base()->relative_path);
   ASSIGN_OR_RETURN(BackupReader base, BackupReader::open(path.lexically_normal()));
   if (base.get_digest() != backup.get_base()->digest ||
@@ -35,18 +35,18 @@ Result<BackupChain> BackupChain::open(const std::filesystem::path& path, Progres
     Result<BackupReader> base = open_base(chain.backups_);
     if (!base) {
       return make_error(base.error().code, "the chain is broken at the base of {}: {}",
-                        chain.backups_.back().get_file().get_path().string(), base.error());
+                        chain.backups_.back().get_path().string(), base.error());
     }
     chain.backups_.push_back(*std::move(base));
   }
   for (const BackupReader& backup : chain.backups_) {
-    chain.total_bytes_ += backup.get_file().get_size();
+    chain.total_bytes_ += backup.get_file_size();
   }
   return chain;
 }
 
 Result<BaseReference> BackupChain::make_reference(const std::filesystem::path& path) const {
-  ASSIGN_OR_RETURN(const auto base_path, resolve_path(backups_.front().get_file().get_path()));
+  ASSIGN_OR_RETURN(const auto base_path, resolve_path(backups_.front().get_path()));
   ASSIGN_OR_RETURN(const auto new_path, resolve_path(path));
   return BaseReference{base_path.lexically_relative(new_path.parent_path()),
                        backups_.front().get_digest()};
@@ -59,7 +59,8 @@ Result<BackupChain::Extent> BackupChain::read_next_extent() {
     }
     BackupReader& backup = backups_[current_index_];
     ASSIGN_OR_RETURN(const auto range, backup.read_next_range());
-    progress_->show_progress(read_bytes_ + backup.get_position(), total_bytes_);
+    progress_->show_progress(std::min(read_bytes_ + backup.get_position(), total_bytes_),
+                             total_bytes_);
     if (range) {
       add_visible_extents(*range);
       if (pending_extents_.empty()) {
@@ -69,7 +70,7 @@ Result<BackupChain::Extent> BackupChain::read_next_extent() {
     }
     // A rollback can shrink a volume, and what it cut off stays zero after a later resize.
     superseded_ranges_.add({backup.get_snapshot().size_bytes, management::kMaxVolumeSize});
-    read_bytes_ += backup.get_file().get_size();
+    read_bytes_ += backup.get_file_size();
     ++current_index_;
   }
   Extent extent = std::move(pending_extents_.back());

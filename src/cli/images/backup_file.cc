@@ -7,6 +7,9 @@ namespace {
 
 using nbd::get_writable_bytes;
 
+constexpr std::string_view kTruncationCause =
+    "it has no trailer, so it is truncated or was never completed";
+
 bool is_valid_record(const BackupRecord& record, uint64_t volume_size) {
   return record.length > 0 && record.offset < volume_size &&
          record.length <= volume_size - record.offset &&
@@ -42,58 +45,84 @@ Status BackupWriter::write_zeroes(uint64_t offset, uint64_t length) {
 
 Status BackupWriter::commit() {
   const BackupTrailer trailer{.digest = hasher_.finish_digest()};
-  RETURN_IF_ERROR(file_.write(position_, get_record_bytes(trailer)));
+  RETURN_IF_ERROR(file_.append_bytes(get_record_bytes(trailer)));
   return file_.commit();
 }
 
 Status BackupWriter::append_bytes(ByteSpan bytes) {
   hasher_.add_bytes(bytes);
-  return file_.write(std::exchange(position_, position_ + bytes.size()), bytes);
+  return file_.append_bytes(bytes);
 }
 
 Result<BackupReader> BackupReader::open(const std::filesystem::path& path) {
-  ASSIGN_OR_RETURN(InputFile file, InputFile::open(path));
-  BackupReader reader(std::move(file));
+  BackupReader reader(path);
+  if (path == kStandardStreamName) {
+    RETURN_IF_ERROR(check_standard_input());
+  } else {
+    ASSIGN_OR_RETURN(reader.file_, InputFile::open(path));
+  }
   RETURN_IF_ERROR(reader.read_header());
   return reader;
 }
 
 Status BackupReader::read_header() {
   BackupHeader header;
-  RETURN_IF_ERROR(file_.read(0, get_writable_bytes(header)));
+  RETURN_IF_ERROR(consume_bytes(get_writable_bytes(header)));
   if (header.magic != kBackupMagic || header.version != kBackupVersion) {
     return make_error(ErrorCode::kCorrupt,
-                      "{} is damaged, or is not a Caldera backup of version {}",
-                      file_.get_path().string(), kBackupVersion);
+                      "{} is damaged, or is not a Caldera backup of version {}", path_.string(),
+                      kBackupVersion);
   }
-  trailer_position_ = std::max(file_.get_size(), sizeof(trailer_)) - sizeof(trailer_);
-  RETURN_IF_ERROR(file_.read(trailer_position_, get_writable_bytes(trailer_)));
-  if (trailer_.magic != kBackupEndMagic) {
-    return make_damage_error("it has no trailer, so it is truncated or was never completed");
+  if (file_) {
+    trailer_position_ = std::max(file_->get_size(), sizeof(trailer_)) - sizeof(trailer_);
+    RETURN_IF_ERROR(file_->read(trailer_position_, get_writable_bytes(trailer_)));
+    if (trailer_.magic != kBackupEndMagic || trailer_position_ < position_) {
+      return make_damage_error(kTruncationCause);
+    }
   }
-  std::string text(sizeof(header) + header.name_length + header.base_path_length, '\0');
+  std::string text(header.name_length + header.base_path_length, '\0');
   RETURN_IF_ERROR(consume_bytes(std::as_writable_bytes(std::span(text))));
-  const auto name =
-      management::parse_snapshot_name(text.substr(sizeof(header), header.name_length));
+  const auto name = management::parse_snapshot_name(text.substr(0, header.name_length));
   if (!name || !management::validate_volume_size(header.size_bytes)) {
     return make_damage_error("its header has an invalid snapshot name or size");
   }
   snapshot_ = {*name, header.identity, header.size_bytes};
   if (header.base_path_length > 0) {
-    base_ = {text.substr(sizeof(header) + header.name_length), header.base_digest};
+    base_ = {text.substr(header.name_length), header.base_digest};
   }
   return {};
 }
 
-Result<std::optional<BackupReader::Range>> BackupReader::read_next_range() {
+// Returns nullopt at the trailer.
+Result<std::optional<BackupRecord>> BackupReader::read_record() {
   if (position_ == trailer_position_) {
+    return std::nullopt;
+  }
+  BackupRecord record;
+  RETURN_IF_ERROR(read_bytes(get_writable_bytes(record)));
+  if (file_ || load_record<BackupMagic>(get_record_bytes(record)) != kBackupEndMagic) {
+    hasher_.add_bytes(get_record_bytes(record));
+    return record;
+  }
+  copy_bytes(get_record_bytes(record), get_writable_bytes(trailer_));
+  RETURN_IF_ERROR(read_bytes(get_writable_bytes(trailer_).subspan(sizeof(record))));
+  std::byte extra_byte{};
+  ASSIGN_OR_RETURN(const size_t extra_count, read_standard_input(std::span(&extra_byte, 1)));
+  if (extra_count != 0) {
+    return make_damage_error("it continues after its trailer");
+  }
+  return std::nullopt;
+}
+
+Result<std::optional<BackupReader::Range>> BackupReader::read_next_range() {
+  ASSIGN_OR_RETURN(const std::optional<BackupRecord> next_record, read_record());
+  if (!next_record) {
     if (hasher_.finish_digest() != trailer_.digest) {
       return make_damage_error("its contents do not match its SHA-256 digest");
     }
     return std::nullopt;
   }
-  BackupRecord record;
-  RETURN_IF_ERROR(consume_bytes(get_writable_bytes(record)));
+  const BackupRecord& record = *next_record;
   if (!is_valid_record(record, snapshot_.size_bytes)) {
     return make_damage_error(fmt::format("the record before offset {} is invalid", position_));
   }
@@ -105,18 +134,26 @@ Result<std::optional<BackupReader::Range>> BackupReader::read_next_range() {
   return range;
 }
 
-Status BackupReader::consume_bytes(MutableByteSpan destination) {
+Status BackupReader::read_bytes(MutableByteSpan destination) {
   if (destination.size() > trailer_position_ - position_) {
     return make_damage_error(fmt::format("the field at offset {} passes its end", position_));
   }
-  RETURN_IF_ERROR(file_.read(position_, destination));
+  const uint64_t offset = std::exchange(position_, position_ + destination.size());
+  if (file_) {
+    return file_->read(offset, destination);
+  }
+  ASSIGN_OR_RETURN(const size_t byte_count, read_standard_input(destination));
+  return byte_count == destination.size() ? Status() : make_damage_error(kTruncationCause);
+}
+
+Status BackupReader::consume_bytes(MutableByteSpan destination) {
+  RETURN_IF_ERROR(read_bytes(destination));
   hasher_.add_bytes(destination);
-  position_ += destination.size();
   return {};
 }
 
 std::unexpected<Error> BackupReader::make_damage_error(std::string_view cause) const {
-  return make_error(ErrorCode::kCorrupt, "{} is damaged: {}", file_.get_path().string(), cause);
+  return make_error(ErrorCode::kCorrupt, "{} is damaged: {}", path_.string(), cause);
 }
 
 }  // namespace caldera::cli

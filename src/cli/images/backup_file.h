@@ -14,7 +14,7 @@ struct BaseReference {
 // Writes to `file`, which must be empty.
 class BackupWriter final : public management::ImageSink {
  public:
-  BackupWriter(OutputFile& file, std::optional<BaseReference> base)
+  BackupWriter(OutputStream& file, std::optional<BaseReference> base)
       : file_(file), base_(std::move(base)) {}
 
   uint64_t get_size() const { return size_bytes_; }
@@ -29,10 +29,9 @@ class BackupWriter final : public management::ImageSink {
  private:
   Status append_bytes(ByteSpan bytes);
 
-  OutputFile& file_;
+  OutputStream& file_;
   std::optional<BaseReference> base_;
   Sha256Hasher hasher_;
-  uint64_t position_ = 0;
   uint64_t size_bytes_ = 0;
 };
 
@@ -45,10 +44,12 @@ class BackupReader {
     Buffer data;  // Empty for zeros.
   };
 
-  // Checks the header and the trailer, but not the digest.
+  // Checks the header and the trailer, but not the digest. For kStandardStreamName, the trailer and
+  // the file's size are known only at the end.
   static Result<BackupReader> open(const std::filesystem::path& path);
 
-  const InputFile& get_file() const { return file_; }
+  const std::filesystem::path& get_path() const { return path_; }
+  uint64_t get_file_size() const { return file_ ? file_->get_size() : position_; }
   const management::ExportedSnapshot& get_snapshot() const { return snapshot_; }
   const std::optional<BaseReference>& get_base() const { return base_; }
   const Digest& get_digest() const { return trailer_.digest; }
@@ -58,19 +59,22 @@ class BackupReader {
   Result<std::optional<Range>> read_next_range();
 
  private:
-  explicit BackupReader(InputFile file) : file_(std::move(file)) {}
+  explicit BackupReader(std::filesystem::path path) : path_(std::move(path)) {}
 
   Status read_header();
+  Result<std::optional<BackupRecord>> read_record();
+  Status read_bytes(MutableByteSpan destination);
   Status consume_bytes(MutableByteSpan destination);
   std::unexpected<Error> make_damage_error(std::string_view cause) const;
 
-  InputFile file_;
+  std::filesystem::path path_;
+  std::optional<InputFile> file_;  // Absent for the standard input.
   management::ExportedSnapshot snapshot_;
   std::optional<BaseReference> base_;
   BackupTrailer trailer_;
   Sha256Hasher hasher_;
   uint64_t position_ = 0;
-  uint64_t trailer_position_ = 0;
+  uint64_t trailer_position_ = UINT64_MAX;
 };
 
 }  // namespace caldera::cli

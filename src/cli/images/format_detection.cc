@@ -108,6 +108,12 @@ Status check_image_is_raw(const InputFile& file) {
   ASSIGN_OR_RETURN(const std::string header, read_sector(file, 0));
   ASSIGN_OR_RETURN(const std::string footer,
                    read_sector(file, std::max(file.get_size(), kSectorSize) - kSectorSize));
+  return check_sectors_are_raw(file.get_path().string(), header, footer);
+}
+
+Status check_sectors_are_raw(std::string_view image_name, std::string header, std::string footer) {
+  header.resize(kSectorSize);
+  footer.resize(kSectorSize);
   for (const Signature* signature :
        {is_tar_header(header) ? &kTar : nullptr, find_signature(kHeaderSignatures, header),
         find_signature(kFooterSignatures, footer)}) {
@@ -115,7 +121,7 @@ Status check_image_is_raw(const InputFile& file) {
       return make_error(ErrorCode::kInvalidArgument,
                         "{} is not a raw image, its format is {}: {}, or pass --raw to import its "
                         "bytes as they are",
-                        file.get_path().string(), signature->format, signature->remedy);
+                        image_name, signature->format, signature->remedy);
     }
   }
   return {};

@@ -118,9 +118,6 @@ std::unexpected<Error> InputFile::make_modification_error() const {
 }
 
 Result<OutputFile> OutputFile::create(const std::filesystem::path& path) {
-  if (path == "-") {
-    return make_error(ErrorCode::kInvalidArgument, "FILE is \"-\": cannot write to stdout");
-  }
   if (is_present(path)) {
     return make_system_error(EEXIST, "cannot create " + path.string());
   }

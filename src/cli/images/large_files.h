@@ -3,6 +3,7 @@
 
 #include "base/bytes.h"
 #include "base/file_descriptor.h"
+#include "cli/images/byte_streams.h"
 
 namespace caldera::cli {
 
@@ -38,14 +39,14 @@ class InputFile {
 
 // A new file with mode 0600, which has the name of make_partial_path() until commit().
 // Destruction before that deletes it.
-class OutputFile {
+class OutputFile final : public OutputStream {
  public:
   // Fails if `path` exists, or if a running process writes it. It replaces the partial file of a
   // process that was killed.
   static Result<OutputFile> create(const std::filesystem::path& path);
 
   OutputFile(OutputFile&&) = default;
-  ~OutputFile();
+  ~OutputFile() override;
 
   Status resize(uint64_t size_bytes);
 
@@ -54,8 +55,12 @@ class OutputFile {
 
   Status write(uint64_t offset, ByteSpan data);
 
+  Status append_bytes(ByteSpan bytes) override {
+    return write(std::exchange(appended_size_, appended_size_ + bytes.size()), bytes);
+  }
+
   // Makes the file durable under its final name.
-  Status commit();
+  Status commit() override;
 
  private:
   OutputFile(std::filesystem::path path, std::filesystem::path partial_path, FileDescriptor file)
@@ -64,6 +69,7 @@ class OutputFile {
   std::filesystem::path path_;
   std::filesystem::path partial_path_;
   FileDescriptor file_;  // Locked. Closed after commit().
+  uint64_t appended_size_ = 0;
 };
 
 }  // namespace caldera::cli

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <iostream>
 
 #include "cli/size.h"
@@ -10,7 +11,7 @@ namespace caldera::cli {
 
 void ProgressBar::show_progress(uint64_t completed_bytes, uint64_t total_bytes) {
   constexpr size_t kWidth = 40;
-  const uint64_t percent = completed_bytes * 100 / total_bytes;
+  const uint64_t percent = completed_bytes * 100 / std::max<uint64_t>(total_bytes, 1);
   if (percent != shown_percent_ && isatty(STDERR_FILENO) != 0) {
     shown_percent_ = percent;
     std::cerr << fmt::format("\r[{:{}}] {:3}% of {}", std::string(percent * kWidth / 100, '#'),

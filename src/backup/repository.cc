@@ -1,0 +1,181 @@
+#include "backup/repository.h"
+
+#include <algorithm>
+#include <boost/algorithm/hex.hpp>
+#include <charconv>
+
+#include "base/counters.h"
+#include "base/log.h"
+#include "runtime/transfer_window.h"
+
+namespace caldera::backup {
+namespace {
+
+constexpr const char* kDescriptorName = "repository";
+constexpr size_t kMaxDeletionCount = 16;
+
+// A waiting upload notices a new rate after this long. It is also the longest burst.
+constexpr Duration kPacingInterval = 100ms;
+
+const Counter kUploadedBytes("backup_uploaded_bytes");
+
+bool is_hexadecimal(std::string_view text, size_t length) {
+  return text.size() == length && text.find_first_not_of("0123456789abcdef") == std::string::npos;
+}
+
+}  // namespace
+
+Task<Status> Repository::check_readable() {
+  const auto descriptor = co_await read_object(kDescriptorName);
+  if (!has_error(descriptor, ErrorCode::kNotFound) && !has_error(descriptor, ErrorCode::kCorrupt)) {
+    CO_RETURN_IF_ERROR(descriptor);
+    co_return Status();
+  }
+  // No backup depends on the descriptor.
+  CO_ASSIGN_OR_RETURN(const auto volume_ids, co_await list_numbers(kManifestsDirectory));
+  if (volume_ids.empty()) {
+    co_return make_error(ErrorCode::kNotFound, "{} has no backups", format_address());
+  }
+  log_warning("repository descriptor unreadable", {{"error", descriptor.error()}});
+  co_return Status();
+}
+
+Task<Status> Repository::claim_for_cluster(std::string cluster_uuid) {
+  format::Descriptor descriptor;
+  descriptor.set_cluster_uuid(cluster_uuid);
+  auto stored = co_await read_message<format::Descriptor>(kDescriptorName);
+  if (has_error(stored, ErrorCode::kNotFound)) {
+    CO_RETURN_IF_ERROR(co_await ensure_object(kDescriptorName, descriptor.SerializeAsString()));
+    stored = co_await read_message<format::Descriptor>(kDescriptorName);
+  }
+  CO_RETURN_IF_ERROR(stored);
+  if (stored->cluster_uuid() != cluster_uuid) {
+    co_return make_error(ErrorCode::kConflict,
+                         "{} has the backups of another cluster: use another prefix",
+                         format_address());
+  }
+  const Status probe = co_await create_object(kDescriptorName, descriptor.SerializeAsString());
+  if (!has_error(probe, ErrorCode::kAlreadyExists)) {
+    CO_RETURN_IF_ERROR(probe);
+    co_return make_error(ErrorCode::kUnsupported,
+                         "the server of {} ignores the header If-None-Match, without which two "
+                         "writers could damage a backup",
+                         format_address());
+  }
+  cluster_uuid_ = std::move(cluster_uuid);
+  co_return Status();
+}
+
+Task<Status> Repository::create_object(std::string name, std::string plaintext) {
+  std::string encoded = co_await executor_.call_function(
+      [key = key_, name, plaintext = std::move(plaintext)](const std::stop_token&) {
+        return encode_object(key, name, plaintext);
+      });
+  const size_t byte_count = encoded.size();
+  co_await wait_for_bandwidth(byte_count);
+  CO_RETURN_IF_ERROR(co_await executor_.call_function(
+      [store = store_, name, encoded = std::move(encoded)](std::stop_token stop) {
+        return store->create_object(name, encoded, std::move(stop));
+      }));
+  kUploadedBytes.add(byte_count);
+  co_return Status();
+}
+
+Task<Status> Repository::ensure_object(std::string name, std::string plaintext) {
+  const Status status = co_await create_object(std::move(name), std::move(plaintext));
+  co_return has_error(status, ErrorCode::kAlreadyExists) ? Status() : status;
+}
+
+Task<Result<std::string>> Repository::read_object(std::string name) {
+  return executor_.call_function([store = store_, key = key_, name = std::move(name)](
+                                     std::stop_token stop) -> Result<std::string> {
+    ASSIGN_OR_RETURN(std::string encoded, store->read_object(name, std::move(stop)));
+    Result<std::string> plaintext = decode_object(key, name, std::move(encoded));
+    if (!plaintext) {
+      plaintext.error().message.insert(0, store->format_address(name) + " ");
+    }
+    return plaintext;
+  });
+}
+
+Task<Result<std::vector<std::string>>> Repository::list_directory(std::string directory) {
+  return executor_.call_function(
+      [store = store_, directory = std::move(directory)](std::stop_token stop) {
+        return store->list_directory(directory, std::move(stop));
+      });
+}
+
+Task<Status> Repository::delete_objects(std::vector<std::string> names) {
+  TransferWindow window(kMaxDeletionCount);
+  for (std::string& name : names) {
+    CO_RETURN_IF_ERROR(co_await window.start_transfer(
+        1, executor_.call_function([store = store_, name = std::move(name)](std::stop_token stop) {
+          return store->delete_object(name, std::move(stop));
+        })));
+  }
+  co_return co_await window.finish_transfers();
+}
+
+Task<Result<std::vector<uint64_t>>> Repository::list_numbers(std::string directory) {
+  CO_ASSIGN_OR_RETURN(const auto names, co_await list_directory(std::move(directory)));
+  std::vector<uint64_t> numbers;
+  for (const std::string& name : names) {
+    if (is_hexadecimal(name, 16)) {
+      std::from_chars(name.data(), name.data() + name.size(), numbers.emplace_back(), 16);
+    }
+  }
+  std::ranges::sort(numbers);
+  co_return numbers;
+}
+
+Task<> Repository::wait_for_bandwidth(uint64_t byte_count) {
+  const Semaphore::Permit permit = co_await pacing_mutex_.acquire();
+  while (byte_count > 0 && bytes_per_second_ != 0) {
+    const uint64_t step_size =
+        std::clamp<uint64_t>(bytes_per_second_ / (1s / kPacingInterval), 1, byte_count);
+    byte_count -= step_size;
+    paced_time_ = std::max(paced_time_, get_time() - kPacingInterval) +
+                  Duration(1s) * step_size / bytes_per_second_;
+    co_await sleep_until(paced_time_);
+  }
+}
+
+std::string format_number(uint64_t number) { return fmt::format("{:016x}", number); }
+
+std::string format_manifest_directory(uint64_t volume_id) {
+  return fmt::format("{}/{}", kManifestsDirectory, format_number(volume_id));
+}
+
+std::string format_manifest_name(uint64_t volume_id, uint64_t sequence) {
+  return fmt::format("{}/{}", format_manifest_directory(volume_id), format_number(sequence));
+}
+
+std::string format_data_directory(uint64_t volume_id) { return "data/" + format_number(volume_id); }
+
+std::string format_data_name(uint64_t volume_id, const format::ObjectReference& object) {
+  return fmt::format("{}/{}/{}", format_data_directory(volume_id), format_number(object.sequence()),
+                     boost::algorithm::hex_lower(object.id()));
+}
+
+std::string format_name_directory(const Repository& repository, std::string_view volume_name) {
+  return "names/" +
+         boost::algorithm::hex_lower(repository.derive_id(fmt::format("name {}", volume_name)));
+}
+
+Task<Result<std::vector<format::ObjectReference>>> list_data_objects(Repository& repository,
+                                                                     uint64_t volume_id,
+                                                                     uint64_t sequence) {
+  CO_ASSIGN_OR_RETURN(const auto names,
+                      co_await repository.list_directory(format_data_directory(volume_id) + "/" +
+                                                         format_number(sequence)));
+  std::vector<format::ObjectReference> objects;
+  for (const std::string& name : names) {
+    if (is_hexadecimal(name, 32)) {
+      objects.emplace_back().set_sequence(sequence);
+      objects.back().set_id(boost::algorithm::unhex(name));
+    }
+  }
+  co_return objects;
+}
+
+}  // namespace caldera::backup

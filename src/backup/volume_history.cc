@@ -1,0 +1,182 @@
+#include "backup/volume_history.h"
+
+#include <algorithm>
+#include <set>
+
+#include "backup/region_index.h"
+
+namespace caldera::backup {
+namespace {
+
+// They are deleted after the garbage, so they show that a deletion is unfinished.
+std::vector<std::string> list_obsolete_manifests(const VolumeHistory& history) {
+  std::vector<std::string> names;
+  for (const uint64_t sequence : history.sequences) {
+    if (sequence != history.get_sequence() &&
+        !std::ranges::binary_search(history.manifest.backups(), sequence, {},
+                                    &format::Backup::sequence)) {
+      names.push_back(format_manifest_name(history.volume_id, sequence));
+    }
+  }
+  return names;
+}
+
+std::unexpected<Error> make_concurrency_error(const Repository& repository, uint64_t volume_id) {
+  return make_error(ErrorCode::kBusy, "another writer has changed the backups in {}",
+                    repository.format_address(format_manifest_directory(volume_id)));
+}
+
+Task<Result<std::set<std::string>>> list_used_objects(Repository& repository,
+                                                      const VolumeHistory& history) {
+  std::set<std::string> names;
+  for (const format::Backup& backup : history.manifest.backups()) {
+    CO_ASSIGN_OR_RETURN(const auto manifest, co_await load_backup_manifest(repository, backup));
+    for (const format::Region& region : manifest.regions()) {
+      if (region.has_object() &&
+          !names.insert(format_data_name(history.volume_id, region.object())).second) {
+        continue;
+      }
+      CO_ASSIGN_OR_RETURN(const auto index,
+                          co_await load_region_index(repository, history.volume_id, region));
+      for (const format::Pack& pack : index.packs()) {
+        names.insert(format_data_name(history.volume_id, pack.object()));
+      }
+    }
+  }
+  co_return names;
+}
+
+// A writer that can still commit has a higher sequence, and uses only objects of the last backup.
+Task<Status> delete_unused_objects(Repository& repository, const VolumeHistory& history) {
+  CO_ASSIGN_OR_RETURN(const auto used_names, co_await list_used_objects(repository, history));
+  CO_ASSIGN_OR_RETURN(const auto sequences,
+                      co_await repository.list_numbers(format_data_directory(history.volume_id)));
+  for (const uint64_t sequence : sequences) {
+    if (sequence > history.get_sequence()) {
+      break;
+    }
+    CO_ASSIGN_OR_RETURN(const auto objects,
+                        co_await list_data_objects(repository, history.volume_id, sequence));
+    std::vector<std::string> names;
+    for (const format::ObjectReference& object : objects) {
+      if (std::string name = format_data_name(history.volume_id, object);
+          !used_names.contains(name)) {
+        names.push_back(std::move(name));
+      }
+    }
+    CO_RETURN_IF_ERROR(co_await repository.delete_objects(std::move(names)));
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Result<VolumeHistory>> load_history(Repository& repository, uint64_t volume_id) {
+  VolumeHistory history{volume_id};
+  for (Error error;;) {
+    const uint64_t missing_sequence = history.get_sequence();
+    CO_ASSIGN_OR_RETURN(history.sequences,
+                        co_await repository.list_numbers(format_manifest_directory(volume_id)));
+    if (history.sequences.empty()) {
+      co_return history;
+    }
+    if (history.get_sequence() == missing_sequence) {
+      co_return std::unexpected(error);
+    }
+    auto manifest = co_await repository.read_message<format::Manifest>(
+        format_manifest_name(volume_id, history.get_sequence()));
+    if (!has_error(manifest, ErrorCode::kNotFound)) {
+      if (has_error(manifest, ErrorCode::kCorrupt)) {
+        manifest.error().message += "; delete that object to continue from the previous backup";
+      }
+      CO_ASSIGN_OR_RETURN(history.manifest, std::move(manifest));
+      co_return history;
+    }
+    error = std::move(manifest).error();  // A writer may have replaced it.
+  }
+}
+
+Task<Result<format::Manifest>> load_backup_manifest(Repository& repository, format::Backup backup) {
+  const std::string name = format_manifest_name(backup.volume_id(), backup.sequence());
+  CO_ASSIGN_OR_RETURN(auto manifest, co_await repository.read_message<format::Manifest>(name));
+  backup.clear_superseded_objects();
+  if (manifest.backups().empty() ||
+      manifest.backups().rbegin()->SerializeAsString() != backup.SerializeAsString()) {
+    co_return make_error(ErrorCode::kCorrupt, "{} is not the manifest of {}@{}",
+                         repository.format_address(name), backup.volume_name(),
+                         backup.snapshot_name());
+  }
+  co_return manifest;
+}
+
+format::Manifest make_next_manifest(const VolumeHistory& history) {
+  format::Manifest manifest;
+  manifest.set_cluster_uuid(history.manifest.cluster_uuid());
+  *manifest.mutable_backups() = history.manifest.backups();
+  if (!list_obsolete_manifests(history).empty()) {
+    *manifest.mutable_garbage() = history.manifest.garbage();
+  }
+  return manifest;
+}
+
+void expire_oldest_backups(format::Manifest& manifest, uint32_t keep_count) {
+  const int count =
+      static_cast<int>(subtract_saturating<uint64_t>(manifest.backups_size(), keep_count));
+  for (int index = 0; index < count; ++index) {
+    manifest.mutable_garbage()->MergeFrom(manifest.backups(index).superseded_objects());
+  }
+  manifest.mutable_backups()->DeleteSubrange(0, count);
+}
+
+Task<Status> commit_manifest(Repository& repository, VolumeHistory& history,
+                             format::Manifest manifest) {
+  const uint64_t sequence = history.get_sequence() + 1;
+  const Status status = co_await repository.create_object(
+      format_manifest_name(history.volume_id, sequence), manifest.SerializeAsString());
+  if (has_error(status, ErrorCode::kAlreadyExists)) {
+    co_return make_concurrency_error(repository, history.volume_id);
+  }
+  CO_RETURN_IF_ERROR(status);
+  history.sequences.push_back(sequence);
+  history.manifest = std::move(manifest);
+  co_return co_await confirm_history(repository, history);
+}
+
+Task<Status> confirm_history(Repository& repository, VolumeHistory& history) {
+  CO_ASSIGN_OR_RETURN(auto sequences, co_await repository.list_numbers(
+                                          format_manifest_directory(history.volume_id)));
+  if (sequences.empty() || sequences.back() != history.get_sequence()) {
+    co_return make_concurrency_error(repository, history.volume_id);
+  }
+  history.sequences = std::move(sequences);
+  co_return Status();
+}
+
+Task<Status> delete_garbage(Repository& repository, const VolumeHistory& history) {
+  std::vector<std::string> names;
+  for (const format::ObjectReference& object : history.manifest.garbage()) {
+    CALDERA_ASSERT(object.sequence() <= history.get_sequence());
+    names.push_back(format_data_name(history.volume_id, object));
+  }
+  CO_RETURN_IF_ERROR(co_await repository.delete_objects(std::move(names)));
+  co_return co_await repository.delete_objects(list_obsolete_manifests(history));
+}
+
+Task<Result<std::vector<format::Backup>>> expire_backups(Repository& repository, uint64_t volume_id,
+                                                         uint32_t keep_count) {
+  CO_ASSIGN_OR_RETURN(VolumeHistory history, co_await load_history(repository, volume_id));
+  std::vector<format::Backup> expired(history.manifest.backups().begin(),
+                                      history.manifest.backups().end());
+  format::Manifest manifest = make_next_manifest(history);
+  expire_oldest_backups(manifest, keep_count);
+  expired.resize(expired.size() - manifest.backups_size());
+  // A commit would make a running backup start again, and needs space.
+  CO_RETURN_IF_ERROR(co_await (expired.empty() && keep_count != 0
+                                   ? confirm_history(repository, history)
+                                   : commit_manifest(repository, history, std::move(manifest))));
+  CO_RETURN_IF_ERROR(co_await delete_garbage(repository, history));
+  CO_RETURN_IF_ERROR(co_await delete_unused_objects(repository, history));
+  co_return expired;
+}
+
+}  // namespace caldera::backup

@@ -1,0 +1,51 @@
+// The backups of one volume, and the only code that deletes objects.
+//
+// Each change creates the manifest with the next sequence, unless that exists. So of two writers
+// that read the same manifest, one commits. The other deletes nothing, and its own backup, which
+// the first one's deletions may have damaged, never appears. A writer that is late enough may
+// re-create an expired manifest, but never the highest, so a manifest counts only if a later
+// listing shows none above it. See tests/model/backup_retention.pml.
+#pragma once
+
+#include "backup/repository.h"
+
+namespace caldera::backup {
+
+struct VolumeHistory {
+  uint64_t volume_id = 0;
+  std::vector<uint64_t> sequences;  // Of the existing manifests, ascending.
+  format::Manifest manifest;        // The last of them.
+
+  uint64_t get_sequence() const { return sequences.empty() ? 0 : sequences.back(); }
+};
+
+// The history is empty for an unknown volume.
+Task<Result<VolumeHistory>> load_history(Repository& repository, uint64_t volume_id);
+
+// Returns the manifest that has the regions of `backup`.
+Task<Result<format::Manifest>> load_backup_manifest(Repository& repository, format::Backup backup);
+
+// Returns the successor of the last manifest: the same backups, and any undeleted garbage.
+format::Manifest make_next_manifest(const VolumeHistory& history);
+
+// Removes the oldest backups beyond `keep_count`, and adds the objects that only they use to the
+// garbage.
+void expire_oldest_backups(format::Manifest& manifest, uint32_t keep_count);
+
+// Appends `manifest` to `history`. Fails with kBusy if another writer came first or has continued,
+// or if a reply was lost: the caller then loads the history again.
+Task<Status> commit_manifest(Repository& repository, VolumeHistory& history,
+                             format::Manifest manifest);
+
+// Fails with kBusy unless the last manifest of `history` is still the highest.
+Task<Status> confirm_history(Repository& repository, VolumeHistory& history);
+
+// Deletes the garbage of a history that was committed or confirmed, and then its old manifests.
+Task<Status> delete_garbage(Repository& repository, const VolumeHistory& history);
+
+// Keeps the newest `keep_count` backups, and returns the others. It also reads all their indexes,
+// and deletes the objects that failed writers have left.
+Task<Result<std::vector<format::Backup>>> expire_backups(Repository& repository, uint64_t volume_id,
+                                                         uint32_t keep_count);
+
+}  // namespace caldera::backup

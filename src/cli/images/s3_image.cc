@@ -1,0 +1,147 @@
+#include "cli/images/s3_image.h"
+
+#include <algorithm>
+
+namespace caldera::cli {
+namespace {
+
+using backup::S3Options;
+using backup::S3Response;
+using backup::send_s3_request;
+
+constexpr uint64_t kMinPartSize = 16 * kMiB;
+constexpr uint64_t kMaxPartCount = 10'000;
+constexpr uint64_t kMaxObjectSize = 5 * kTiB;
+
+Status check_names_object(const S3Address& address) {
+  if (address.key.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is a bucket, expected s3://BUCKET/OBJECT",
+                      format_s3_address(address));
+  }
+  return {};
+}
+
+class MultipartUpload final : public OutputStream {
+ public:
+  MultipartUpload(S3Options options, S3Address address, std::string upload_id, uint64_t part_size)
+      : options_(std::move(options)),
+        address_(std::move(address)),
+        upload_id_(std::move(upload_id)),
+        part_size_(part_size) {}
+
+  ~MultipartUpload() override {
+    if (!is_committed_) {
+      options_.timeout = 2s;
+      std::ignore = send_s3_request(options_, {"DELETE", address_, {{"uploadId", upload_id_}}});
+    }
+  }
+
+  Status append_bytes(ByteSpan bytes) override {
+    while (!bytes.empty()) {
+      if (part_.size() == part_size_) {
+        RETURN_IF_ERROR(upload_part());
+      }
+      const size_t length = std::min(bytes.size(), part_size_ - part_.size());
+      part_.append(to_string_view(bytes.first(length)));
+      bytes = bytes.subspan(length);
+    }
+    return {};
+  }
+
+  Status commit() override {
+    RETURN_IF_ERROR(upload_part());
+    const std::string body =
+        fmt::format("<CompleteMultipartUpload>{}</CompleteMultipartUpload>", part_list_);
+    ASSIGN_OR_RETURN(
+        const S3Response response,
+        send_s3_request(
+            options_, {"POST", address_, {{"uploadId", upload_id_}}, {"If-None-Match: *"}, body}));
+    // This request may also fail with the status 200.
+    ASSIGN_OR_RETURN(const auto codes, backup::find_xml_values(response.body, "Error.Code"));
+    if (!codes.empty()) {
+      return make_error(ErrorCode::kIo, "the server did not complete {}: code {:?}",
+                        format_s3_address(address_), codes.front());
+    }
+    is_committed_ = true;
+    return {};
+  }
+
+ private:
+  Status upload_part() {
+    const std::string number = std::to_string(part_count_ + 1);
+    ASSIGN_OR_RETURN(
+        const S3Response response,
+        send_s3_request(
+            options_,
+            {"PUT", address_, {{"partNumber", number}, {"uploadId", upload_id_}}, {}, part_}));
+    ++part_count_;
+    part_list_ += fmt::format("<Part><PartNumber>{}</PartNumber><ETag>{}</ETag></Part>", number,
+                              response.etag);
+    part_.clear();
+    return {};
+  }
+
+  S3Options options_;
+  S3Address address_;
+  std::string upload_id_;
+  uint64_t part_size_;
+  std::string part_;
+  uint32_t part_count_ = 0;
+  std::string part_list_;
+  bool is_committed_ = false;
+};
+
+Result<size_t> read_range(const S3Options& options, const S3Address& address,
+                          const S3Response& object, uint64_t offset, MutableByteSpan destination) {
+  const size_t length = std::min(destination.size(), object.content_length - offset);
+  if (length == 0) {
+    return 0;
+  }
+  const std::string range = fmt::format("Range: bytes={}-{}", offset, offset + length - 1);
+  ASSIGN_OR_RETURN(const S3Response response,
+                   send_s3_request(options, {"GET", address, {}, {range}}));
+  if (response.etag != object.etag || response.body.size() != length) {
+    return make_error(ErrorCode::kIo, "{} was modified while it was read",
+                      format_s3_address(address));
+  }
+  copy_bytes(to_bytes(response.body), destination);
+  return length;
+}
+
+}  // namespace
+
+Result<S3Image> open_s3_image(const S3Options& options, const S3Address& address) {
+  RETURN_IF_ERROR(check_names_object(address));
+  ASSIGN_OR_RETURN(const S3Response object, send_s3_request(options, {"HEAD", address}));
+  return S3Image{object.content_length, std::bind_front(read_range, options, address, object)};
+}
+
+Result<std::unique_ptr<OutputStream>> create_s3_image(const S3Options& options,
+                                                      const S3Address& address,
+                                                      uint64_t size_bytes) {
+  RETURN_IF_ERROR(check_names_object(address));
+  if (size_bytes > kMaxObjectSize) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the image has {} bytes, and an S3 object at most {}: use 'caldera backup "
+                      "create'",
+                      size_bytes, kMaxObjectSize);
+  }
+  if (const auto object = send_s3_request(options, {"HEAD", address});
+      !has_error(object, ErrorCode::kNotFound)) {
+    RETURN_IF_ERROR(object);
+    return make_error(ErrorCode::kAlreadyExists, "{} already exists", format_s3_address(address));
+  }
+  ASSIGN_OR_RETURN(const S3Response response,
+                   send_s3_request(options, {"POST", address, {{"uploads", ""}}}));
+  ASSIGN_OR_RETURN(const auto ids, backup::find_xml_values(
+                                       response.body, "InitiateMultipartUploadResult.UploadId"));
+  if (ids.empty()) {
+    return make_error(ErrorCode::kIo, "the server started no upload of {}",
+                      format_s3_address(address));
+  }
+  return std::make_unique<MultipartUpload>(
+      options, address, ids.front(),
+      std::max(kMinPartSize, divide_round_up(size_bytes, kMaxPartCount)));
+}
+
+}  // namespace caldera::cli

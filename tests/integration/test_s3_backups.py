@@ -139,8 +139,8 @@ def test_failures_are_clear_and_keep_the_good_backups(cluster: Cluster, bucket: 
         bucket.server.start_gateway()
         for writer in writers:
             writer.result()
-    assert [entry["snapshot"] for entry in cluster.run_json("backup", "verify", bucket.address)] == [
-        "vm@tuesday"]
+    verified = cluster.run_json("backup", "verify", bucket.address)
+    assert [entry["snapshot"] for entry in verified] == ["vm@tuesday"]
     assert len(bucket.list_objects()) == len(objects)
     assert_restores(cluster, f"{bucket.address}/vm@tuesday", expected["tuesday"])
 

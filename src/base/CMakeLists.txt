@@ -1,4 +1,4 @@
-add_caldera_module(base Boost::headers Threads::Threads ${ISAL_LIBRARY})
+add_caldera_module(base Boost::headers Threads::Threads ${ABSL_LIBRARIES} ${ISAL_LIBRARY})
 target_include_directories(caldera_base PUBLIC ${PROJECT_SOURCE_DIR}/src)
 target_compile_definitions(caldera_base PUBLIC SPDLOG_FMT_EXTERNAL)
 set_source_files_properties(format_version.cc PROPERTIES COMPILE_DEFINITIONS

@@ -6,6 +6,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/prefetch.h"
+
 namespace caldera {
 
 // The free blocks of the process. Each thread has a cache, and exchanges half of it at a time.
@@ -21,6 +23,11 @@ class BlockPool {
     block.owner_ = cache_[--cache_size_];
     block.owner_->reference_count = 1;
     block.bytes_ = {static_cast<std::byte*>(block.owner_->memory), kIoAlignment};
+    // A free block was last used long ago, and callers allocate many in a row.
+    if (cache_size_ >= 2) {
+      __builtin_prefetch(cache_[cache_size_ - 2]);
+      prefetch_bytes({static_cast<std::byte*>(cache_[cache_size_ - 1]->memory), kIoAlignment});
+    }
     return block;
   }
 

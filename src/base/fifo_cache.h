@@ -8,13 +8,14 @@
 #include <utility>
 #include <vector>
 
-#include "base/hash_map.h"
+#include "base/lookup_map.h"
 
 namespace caldera {
 
 struct NoKeyIndex {
   void insert(const auto& /*key*/) {}
   void erase(const auto& /*key*/) {}
+  void prefetch(const auto& /*key*/) const {}
 };
 
 // Holds values up to a total weight of `capacity`, with S3-FIFO eviction: a new value passes
@@ -37,12 +38,20 @@ class FifoCache {
 
   // Returns nullptr on a miss. The pointer is valid until the next modification.
   const Value* find(const Key& key) {
-    const auto position = entries_.find(key);
-    if (position == entries_.end()) {
+    Entry* const entry = find_entry(key);
+    if (entry == nullptr) {
       return nullptr;
     }
-    position->second.use_count = increment_use_count(position->second.use_count);
-    return &position->second.value;
+    entry->use_count = increment_use_count(entry->use_count);
+    return &entry->value;
+  }
+
+  // These load what a lookup of `key` reads, and what its insertion or removal does.
+  void prefetch_lookup(const Key& key) { get_table(key).prefetch(key); }
+  void prefetch_modification(const Key& key) {
+    prefetch_lookup(key);
+    __builtin_prefetch(&get_ghost(key));
+    key_index_.prefetch(key);
   }
 
   // Replaces any value of `key`. `use_count` counts the value's uses outside the cache.
@@ -52,10 +61,11 @@ class FifoCache {
     evict_until_fits(weight);
     Entry entry{std::move(value), weight, ++last_serial_, use_count, is_in_main};
     enqueue_entry(key, entry);
-    entries_.emplace(key, std::move(entry));
+    get_table(key).emplace(key, std::move(entry));
+    ++entry_count_;
     key_index_.insert(key);
-    if (ghosts_.size() < entries_.size()) {
-      ghosts_.assign(std::bit_ceil(entries_.size()), 0);
+    if (ghosts_.size() < entry_count_) {
+      ghosts_.assign(std::bit_ceil(entry_count_), 0);
     }
     for (Queue& queue : queues_) {
       drop_stale_items(queue);
@@ -64,12 +74,12 @@ class FifoCache {
 
   // Returns the value's use count, including this call, or 0 if `key` is absent.
   uint8_t erase(const Key& key) {
-    const auto position = entries_.find(key);
-    if (position == entries_.end()) {
+    const Entry* const entry = find_entry(key);
+    if (entry == nullptr) {
       return 0;
     }
-    const uint8_t use_count = increment_use_count(position->second.use_count);
-    erase_entry(position);
+    const uint8_t use_count = increment_use_count(entry->use_count);
+    erase_entry(key, *entry);
     return use_count;
   }
 
@@ -82,10 +92,13 @@ class FifoCache {
   const KeyIndex& get_key_index() const { return key_index_; }
   size_t get_capacity() const { return capacity_; }
   size_t get_weight() const { return queues_[0].weight + queues_[1].weight; }
-  size_t size() const { return entries_.size(); }
+  size_t size() const { return entry_count_; }
 
  private:
   static constexpr size_t kSmallQueueDivisor = 10;
+  // A rehash blocks the thread in proportion to the size of one table.
+  static constexpr size_t kTableCount = 32;
+  static constexpr size_t kEvictionPrefetchDistance = 8;
 
   struct Entry {
     Value value;
@@ -94,7 +107,7 @@ class FifoCache {
     uint8_t use_count;
     bool is_in_main;
   };
-  using Position = HashMap<Key, Entry>::iterator;
+  using Table = LookupMap<Key, Entry>;
 
   // An item is stale once its entry has been erased or replaced.
   struct QueueItem {
@@ -115,31 +128,42 @@ class FifoCache {
     return ghosts_[compute_hash(key) >> 16 & (ghosts_.size() - 1)];
   }
 
+  Table& get_table(const Key& key) { return tables_[(compute_hash(key) >> 43) % kTableCount]; }
+
+  Entry* find_entry(const Key& key) {
+    Table& table = get_table(key);
+    const auto position = table.find(key);
+    return position == table.end() ? nullptr : &position->second;
+  }
+
   void enqueue_entry(const Key& key, const Entry& entry) {
     queues_[entry.is_in_main].items.push_back({key, entry.serial});
     queues_[entry.is_in_main].weight += entry.weight;
   }
 
-  void erase_entry(Position position) {
-    queues_[position->second.is_in_main].weight -= position->second.weight;
-    key_index_.erase(position->first);
-    entries_.erase(position);
+  void erase_entry(const Key& key, const Entry& entry) {
+    queues_[entry.is_in_main].weight -= entry.weight;
+    key_index_.erase(key);
+    --entry_count_;
+    get_table(key).erase(key);
   }
 
-  // Returns entries_.end() for a stale item.
-  Position pop_item(Queue& queue) {
+  // The entry is null for a stale item.
+  std::pair<Key, Entry*> pop_item(Queue& queue) {
+    if (queue.items.size() > kEvictionPrefetchDistance) {
+      prefetch_modification(queue.items[kEvictionPrefetchDistance].key);
+    }
     const QueueItem item = queue.items.front();
     queue.items.pop_front();
-    const auto position = entries_.find(item.key);
-    return position != entries_.end() && position->second.serial == item.serial ? position
-                                                                                : entries_.end();
+    Entry* const entry = find_entry(item.key);
+    return {item.key, entry != nullptr && entry->serial == item.serial ? entry : nullptr};
   }
 
   // Bounds a queue from which nothing is evicted.
   void drop_stale_items(Queue& queue) {
-    for (int step = 0; step < 4 && queue.items.size() > 4 * entries_.size(); ++step) {
-      if (const Position position = pop_item(queue); position != entries_.end()) {
-        queue.items.push_back({position->first, position->second.serial});
+    for (int step = 0; step < 4 && queue.items.size() > 4 * entry_count_; ++step) {
+      if (const auto [key, entry] = pop_item(queue); entry != nullptr) {
+        queue.items.push_back({key, entry->serial});
       }
     }
   }
@@ -148,23 +172,24 @@ class FifoCache {
     auto& [small, main] = queues_;
     while (get_weight() > 0 && get_weight() + weight > capacity_) {
       const bool uses_small = main.weight == 0 || small.weight > capacity_ / kSmallQueueDivisor;
-      const Position position = pop_item(uses_small ? small : main);
-      if (position == entries_.end()) {
+      const auto [key, entry] = pop_item(uses_small ? small : main);
+      if (entry == nullptr) {
         continue;
       }
-      if (Entry& entry = position->second; entry.use_count == 0) {
-        get_ghost(position->first) = compute_fingerprint(position->first);
-        erase_entry(position);
+      if (entry->use_count == 0) {
+        get_ghost(key) = compute_fingerprint(key);
+        erase_entry(key, *entry);
       } else {
-        --entry.use_count;
-        queues_[std::exchange(entry.is_in_main, true)].weight -= entry.weight;
-        enqueue_entry(position->first, entry);
+        --entry->use_count;
+        queues_[std::exchange(entry->is_in_main, true)].weight -= entry->weight;
+        enqueue_entry(key, *entry);
       }
     }
   }
 
   size_t capacity_;
-  HashMap<Key, Entry> entries_;
+  std::array<Table, kTableCount> tables_;
+  size_t entry_count_ = 0;
   KeyIndex key_index_;
   std::array<Queue, 2> queues_;  // Indexed by Entry::is_in_main.
   // The fingerprints of evicted keys, direct-mapped.

@@ -1,1 +1,1 @@
-add_caldera_module(blockmap caldera_chunk ${ABSL_BTREE_LIBRARIES})
+add_caldera_module(blockmap caldera_chunk)

@@ -2,6 +2,7 @@
 
 #include "base/buffer.h"
 #include "base/fifo_cache.h"
+#include "base/hash_map.h"
 #include "blockmap/block_set.h"
 
 namespace caldera {
@@ -18,6 +19,12 @@ class CachedBlockIndex {
     position->second.erase(key.second);
     if (position->second.empty()) {
       blocks_by_view_.erase(position);
+    }
+  }
+
+  void prefetch(const Key& key) const {
+    if (const auto position = blocks_by_view_.find(key.first); position != blocks_by_view_.end()) {
+      position->second.prefetch(key.second);
     }
   }
 

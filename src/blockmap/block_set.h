@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "base/hash_map.h"
+#include "base/lookup_map.h"
 
 namespace caldera {
 
@@ -14,6 +14,8 @@ class BlockSet {
 
   // `block` must be an element.
   void erase(uint64_t block);
+
+  void prefetch(uint64_t block) const { masks_.prefetch(block / kMaskSize); }
 
   bool empty() const { return masks_.empty(); }
 
@@ -26,7 +28,7 @@ class BlockSet {
  private:
   static uint64_t get_bit(uint64_t block) { return uint64_t{1} << block % kMaskSize; }
 
-  HashMap<uint64_t, uint64_t> masks_;  // By block / kMaskSize. No value is 0.
+  LookupMap<uint64_t, uint64_t> masks_;  // By block / kMaskSize. No value is 0.
 };
 
 }  // namespace caldera

@@ -82,6 +82,9 @@ bool MapRead::is_cacheable(const MapView& source) const {
 
 // Returns the smallest interval that contains the other blocks.
 BlockInterval MapRead::take_blocks_from_memory() {
+  for (uint64_t block = first_block_ + 1; block < first_block_ + blocks_.size(); ++block) {
+    view_->get_tail().prefetch_indexes(block);
+  }
   BlockInterval gap{UINT64_MAX, 0};
   for (uint64_t block = first_block_; Buffer & output : blocks_) {
     if (output = view_->get_tail().find_block(block); output.empty()) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/block_pool.h"
+#include "base/prefetch.h"
 #include "runtime/scheduler.h"
 
 namespace caldera {
@@ -11,6 +12,8 @@ namespace {
 // A chunk's fragments have at least one row, in whole pages. As many journal blocks take that
 // space.
 constexpr uint64_t kMinChunkJournalBlockCount = round_up(kRowSize, kBlockSize) / kCellSize;
+
+constexpr size_t kRemovalPrefetchDistance = 8;
 
 Version find_last_snapshot_below(const proto::MapHeader& header, Version version) {
   const auto& snapshots = header.snapshot_versions();
@@ -120,11 +123,30 @@ void Tail::append(const MapEntry& entry, Buffer data, Version last_snapshot_vers
   insert_interval(entry);
 }
 
+void Tail::prefetch_indexes(uint64_t block) const {
+  journal_index_.prefetch(block);
+  journal_blocks_.prefetch(block);
+  cache_.prefetch_modification(get_cache_key(block));
+}
+
+void Tail::prefetch_item(uint64_t block) const {
+  if (const Item* const item = find_journal_item(block)) {
+    prefetch_object(*item);
+  }
+}
+
 void Tail::remove_prefix(Version version) {
   CALDERA_ASSERT(version <= get_last_version());
   base_version_ = std::max(base_version_, version);
   while (!items_.empty() && items_.front().entry.version <= version) {
-    const Item& item = items_.front();
+    if (items_.size() > 2 * kRemovalPrefetchDistance) {
+      prefetch_object(items_[2 * kRemovalPrefetchDistance]);
+      if (const Item& later = items_[kRemovalPrefetchDistance]; !later.is_dead) {
+        prefetch_indexes(later.entry.first_block);
+      }
+    }
+    Item& item = items_.front();
+    add_usage(item, -1);
     if (item.entry.kind != EntryKind::kJournal) {
       remove_intervals(item.entry);
     } else if (!item.is_dead && find_journal_item(item.entry.first_block) == &item) {
@@ -133,10 +155,10 @@ void Tail::remove_prefix(Version version) {
       if (!item.data.empty() && cache_.get_capacity() > 0) {
         // The block's memory passes from the write buffer to the cache, so nothing is evicted.
         cache_.set_capacity(cache_.get_capacity() + 1);
-        cache_.insert(get_cache_key(item.entry.first_block), item.data, 1, item.use_count);
+        cache_.insert(get_cache_key(item.entry.first_block), std::move(item.data), 1,
+                      item.use_count);
       }
     }
-    add_usage(item, -1);
     items_.pop_front();
   }
   if (journal_index_.empty()) {
@@ -182,6 +204,8 @@ void Tail::adopt_buffered_items(std::vector<Item> items) {
 }
 
 Buffer Tail::find_block(uint64_t block) {
+  journal_index_.prefetch(block);
+  cache_.prefetch_lookup(get_cache_key(block));
   if (const auto position = journal_index_.find(block);
       position != journal_index_.end() && !position->second->data.empty()) {
     Item& item = *position->second;
@@ -193,6 +217,7 @@ Buffer Tail::find_block(uint64_t block) {
 }
 
 void Tail::cache_block(uint64_t block, Buffer data, Version read_version) {
+  prefetch_indexes(block);
   if (cache_.get_capacity() > 0 && is_unchanged_since(block, block + 1, read_version)) {
     cache_.insert(get_cache_key(block), std::move(data));
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/hash_map.h"
+#include "base/lookup_map.h"
 #include "blockmap/block_cache.h"
 #include "blockmap/location.h"
 #include "protocol/map.pb.h"
@@ -66,6 +67,11 @@ class Tail {
   // `entry` must have the next version. `last_snapshot_version` is at least the version of every
   // snapshot below it.
   void append(const MapEntry& entry, Buffer data, Version last_snapshot_version);
+
+  // These load what the append() of a journal entry of `block` modifies. The second reads what the
+  // first has loaded, so call each for all entries of a batch in turn.
+  void prefetch_indexes(uint64_t block) const;
+  void prefetch_item(uint64_t block) const;
 
   // Removes the entries up to `version`, and the objects that only they reference.
   void remove_prefix(Version version);
@@ -139,7 +145,7 @@ class Tail {
   Version last_version_;
   ItemList items_;
   // The journal entries that no later entry covers. They take precedence over `extent_index_`.
-  HashMap<uint64_t, Item*> journal_index_;
+  LookupMap<uint64_t, Item*> journal_index_;
   BlockSet journal_blocks_;  // The keys of `journal_index_`.
   ExtentIndex extent_index_;
   HashMap<ObjectId, Object> objects_;

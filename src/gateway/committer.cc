@@ -5,6 +5,7 @@
 #include "base/block_pool.h"
 #include "base/duration_histogram.h"
 #include "base/log.h"
+#include "base/prefetch.h"
 #include "chunk/fragment_verification.h"
 #include "gateway/commit_sender.h"
 #include "gateway/shard_session.h"
@@ -105,6 +106,40 @@ Buffer take_block(BlockWrite& write, uint32_t block_index) {
              : copy_to_block(write.data.get_bytes().subspan(block_index * kBlockSize, kBlockSize));
 }
 
+// Calls `visit(tail, write, block)` for each block that `groups` have in the journal.
+template <typename Visitor>
+void visit_journal_blocks(std::span<const WriteGroup> groups, Visitor visit) {
+  for (const WriteGroup& group : groups) {
+    if (!group.segment || group.lease->is_ended) {
+      continue;
+    }
+    const Tail& tail = group.lease->view->get_tail();
+    for (const BlockWrite& write : group.writes) {
+      for (uint32_t index = 0; index < write.block_count; ++index) {
+        visit(tail, write, write.first_block + index);
+      }
+    }
+  }
+}
+
+// Loads what finish_group() modifies. Each pass follows the pointers that the previous has loaded.
+void prefetch_groups(std::span<const WriteGroup> groups) {
+  for (const WriteGroup& group : groups) {
+    prefetch_object(*group.lease);
+    prefetch_object(group.writes.front());
+  }
+  visit_journal_blocks(groups, [](const Tail& tail, const BlockWrite& write, uint64_t block) {
+    if (block == write.first_block) {
+      prefetch_object(write);
+    }
+    tail.prefetch_indexes(block);
+  });
+  visit_journal_blocks(groups, [](const Tail& tail, const BlockWrite& write, uint64_t block) {
+    write.operation.prefetch_request();
+    tail.prefetch_item(block);
+  });
+}
+
 void apply_to_view(WriteGroup& group, const MapCommitResult& result) {
   Tail& tail = group.lease->view->get_tail();
   if (group.segment) {
@@ -200,6 +235,7 @@ Task<> Committer::run_commit(Queue& queue, std::vector<WriteGroup> groups) {
   last_latency_ = get_cached_time() - start_time;
   kCommitStage.add(last_latency_);
   CALDERA_ASSERT(!results || results->size() == groups.size());
+  prefetch_groups(groups);
   for (size_t index = 0; index < groups.size(); ++index) {
     finish_group(
         groups[index],

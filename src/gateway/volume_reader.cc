@@ -74,6 +74,9 @@ Task<> VolumeReader::complete_unconfirmed_reads() {
   while (!unconfirmed_reads_.empty()) {
     const EpochConfirmation confirmation = unconfirmed_reads_.front().confirmation;
     co_await confirmation.wait_until_finished();
+    for (const FetchedRead& read : unconfirmed_reads_) {
+      read.operation.prefetch_request();
+    }
     for (FetchedRead& read : std::exchange(unconfirmed_reads_, {})) {
       complete_if_confirmed(std::move(read));
     }

@@ -4,6 +4,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "base/counters.h"
+#include "base/prefetch.h"
 #include "gateway/epoch_confirmation.h"
 #include "gateway/write_verification.h"
 
@@ -106,8 +107,11 @@ BlockWrite& VolumeWriter::create_write(uint64_t offset, uint64_t length, Buffer 
   if (free_writes.empty()) {
     free_writes.emplace_front();
   }
-  writes_.splice(writes_.begin(), free_writes, free_writes.begin());
-  BlockWrite& write = writes_.front();
+  writes_.splice(writes_.end(), free_writes, free_writes.begin());
+  if (!free_writes.empty()) {
+    prefetch_object(free_writes.front());
+  }
+  BlockWrite& write = writes_.back();
   write.first_block = offset / kBlockSize;
   write.block_count = length / kBlockSize;
   write.data = std::move(data);
@@ -117,7 +121,7 @@ BlockWrite& VolumeWriter::create_write(uint64_t offset, uint64_t length, Buffer 
   write.records.clear();
   write.last_version = {};
   write.writer = this;
-  write.position = writes_.begin();
+  write.position = std::prev(writes_.end());
   return write;
 }
 

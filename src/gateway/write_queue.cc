@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "gateway/block_write.h"
 
 namespace caldera {
@@ -51,7 +52,13 @@ void WriteQueue::record_activity(Flow& flow) {
 
 std::vector<WriteGroup> WriteQueue::take_groups(uint32_t max_block_count) {
   const bool takes_all = block_count_ <= max_block_count;
-  if (!takes_all) {
+  if (takes_all) {
+    for (const Flow* const flow : flows_) {
+      for (const BlockWrite* const write : flow->writes) {
+        prefetch_object(*write);
+      }
+    }
+  } else {
     // Sparse flows get at most half of the batch, so they cannot starve the others.
     uint32_t sparse_block_count = 0;
     for (auto flow = flows_.begin(), sparse_end = flow;

@@ -1,1 +1,1 @@
-add_caldera_module(metadata caldera_chunk caldera_raft ${ABSL_BTREE_LIBRARIES})
+add_caldera_module(metadata caldera_chunk caldera_raft)

@@ -55,6 +55,9 @@ class Operation {
   // Whether another slice of the same request follows, and does not wait for the end of this one.
   bool has_successor() const;
 
+  // Loads the state that its end modifies into the CPU cache.
+  void prefetch_request() const;
+
   // Records that the request's slices wait for the window of the BulkScheduler.
   void mark_as_paced();
 

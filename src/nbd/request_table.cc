@@ -1,5 +1,6 @@
 #include "nbd/request_table.h"
 
+#include "base/prefetch.h"
 #include "base/request_counters.h"
 #include "nbd/block_status.h"
 #include "nbd/bulk_scheduler.h"
@@ -55,6 +56,9 @@ Request& RequestTable::add_request(const RequestHeader& header, ReplyError error
       unused_requests_.empty() ? requests_.emplace_back(*this) : unused_requests_.front();
   request.is_used = true;
   request.unlink();
+  if (!unused_requests_.empty()) {
+    prefetch_object(unused_requests_.front());
+  }
   request.cookie = header.cookie;
   request.offset = header.offset;
   request.length = header.length;
@@ -176,6 +180,12 @@ RequestStatistics& RequestTable::get_statistics(Command command) const {
 
 bool Operation::has_successor() const {
   return !empty() && !request_->is_paced && offset_ + length_ < request_->offset + request_->length;
+}
+
+void Operation::prefetch_request() const {
+  if (!empty()) {
+    prefetch_object(*request_);
+  }
 }
 
 void Operation::mark_as_paced() { request_->is_paced = true; }

@@ -1,9 +1,9 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <deque>
 #include <functional>
 #include <memory>
-#include <vector>
 
 #include "nbd/disk_state.h"
 #include "nbd/memory_budget.h"
@@ -45,7 +45,8 @@ struct Request : ListHook {
   bool is_bulk = false;
   bool is_paced = false;
   bool is_used = false;
-  std::vector<BufferChain> slices;  // The unsent results of a read or of a block status request.
+  // The unsent results of a read or of a block status request.
+  boost::container::small_vector<BufferChain, 1> slices;
 };
 
 // The requests of one connection, with their memory usage and statistics. After detach(), it owns

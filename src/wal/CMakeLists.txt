@@ -1,1 +1,1 @@
-add_caldera_module(wal caldera_runtime ${ABSL_BTREE_LIBRARIES})
+add_caldera_module(wal caldera_runtime)

@@ -1,0 +1,61 @@
+# Where the main job's time goes
+
+```sh
+bench/main-job --rate 50000 --warmup 20 --duration 40 --breakdown
+```
+
+The job ran at its full size, with its 22 processes on one otherwise idle VM of 32 vCPUs and one disk. Three runs alternated with
+release 0.3.0 (4030d15). They end at 84% of the raw space, **before cleaning starts**, so the steady state is slower.
+[scale-of-0.4.0.md](scale-of-0.4.0.md) has runs on separate machines.
+
+## The limit
+
+| | Limit | How it was counted |
+|---|---|---|
+| A write that waits for nothing | 1.2 ms | An append to 11 processes (0.68 ms), a Raft commit (0.46 ms) and the client's round trip (0.07 ms), each timed alone on this type of VM |
+| A write at 50,000 ops/s, p50 and p99 | 4.5 and 7.5 ms | A minimal program with the same processes, messages, coding, encryption and disk writes, but no map or fault handling, on the same VM |
+| A read there, p50 | 0.6 ms | The same |
+| CPU time for each operation | 54 us | The same: storage 25, gateway 21, metadata 4, cleaning 4 |
+| The disk's busy share | 45% | 440 of 2,900 MB/s, 7,700 of 30,000 durable writes a second, and 4,200 of 104,000 reads, added up |
+
+## Before the changes of this page
+
+| Each run | 0.3.0 | With one volume thread and parallel witnesses |
+|---|---|---|
+| Write p50, ms | 9.4, 9.0, 11.0 | 8.8, 9.4, **26.5** |
+| Write p99, ms | 14.5, 13.8, 23.3 | 14.9, **57.7, 268** |
+| Read p50, ms | 2.8, 2.6, 2.7 | 3.2, 3.7, **13.8** |
+| Read p99, ms | 7.2, 7.0, 7.6 | 7.8, **33, 157** |
+| Operations a second for each core | 10,641, 11,038, 8,000 | 12,126, 12,084, 12,506 |
+| Steal time, cores | 0.01, 0.01, 0.16 | 0.01, 0.02, 0.03 |
+
+The stages are in ms, as p50 / p90 / p99. The quantiles are interpolated in buckets whose bounds differ by a factor of 2.
+
+| Stage | 0.3.0, first run | First run | Third run |
+|---|---|---|---|
+| **Write:** the oldest write of a batch waits for it | 2.9 / 3.9 / 5.4 | 1.7 / 3.4 / 4.0 | 2.9 / 8.7 / 16 |
+| All 11 appends, at the gateway | 2.8 / 3.9 / 6.0 | 2.8 / 3.9 / 7.0 | 6.1 / 16 / 31 |
+| One append, at its node | 0.9 / 1.8 / 3.1 | 1.1 / 1.9 / 3.1 | 1.6 / 3.4 / 5.8 |
+| The commit, at the gateway | 3.3 / 6.5 / 8.0 | 2.9 / 5.2 / 7.9 | 6.0 / 14 / 27 |
+| Its Raft round, at the leader | 0.9 / 1.9 / 3.6 | 1.7 / 3.4 / 4.7 | 2.6 / 4.1 / 7.7 |
+| The witnesses, after that round | Not counted | 0.06 / 0.8 / 2.0 | 0.1 / 1.4 / 3.8 |
+| **Read:** its confirmation, at the gateway | Not counted | 1.1 / 1.9 / 3.7 | 2.5 / 8.1 / 19 |
+| A disk read at its node, for 27% of the reads | 0.5 / 1.0 / 1.9 | 0.8 / 1.7 / 2.0 | 1.4 / 3.1 / 4.0 |
+
+The next table is of the first run, in cores. The first four columns split the CPU time by the kernel stacks that `perf` sampled.
+
+| Role | User code | Network stack | Disk stack | Other kernel | Runnable, without a core | Waits for the disk | Otherwise waits for |
+|---|---|---|---|---|---|---|---|
+| Gateway | 0.81 | 0.69 | 0 | 0.16 | 0.31 | 0 | Almost nothing: its volume thread is saturated |
+| 12 storage nodes | 0.98 | 0.25 | 0.24 | 0.24 | 0.77 | 44% of each node's time, in log writes | The next batch |
+| 7 metadata nodes | 0.42 | 0.19 | 0.05 | 0.11 | 0.26 | 16% of each node's time; 4 of them write nearly all | The next commit |
+| Worker | 0.01 | 0 | 0 | 0 | 0.01 | 0 | Garbage to clean |
+
+### Why the last ones were last
+
+**The regression of the latency is the gateway's one volume thread, not the witnesses or the paced destages.** In the slow run, the servers
+needed 0.5 to 0.9 ms more for a stage, and the gateway saw 3 ms more. Even a confirmation, which touches no disk, took 2.5 ms. A profile on another
+machine showed the thread 93% busy, at 18 us for each operation, mostly in cache misses. So a slightly slower host puts it behind.
+Release 0.3.0 had spread this load over several threads, at a higher cost.
+
+The parallel witnesses lengthen the Raft round by 0.8 ms on the shared disk, and shorten the commit by 0.4 ms.

@@ -1,3 +1,4 @@
+#include "api/authorization.h"
 #include "api/handler_support.h"
 #include "api/metrics.h"
 #include "api/openapi.h"
@@ -24,8 +25,23 @@ management::NodeSelection get_node_selection(const Json& arguments) {
 
 }  // namespace
 
-Task<Result<Json>> get_status(Context context, const Json& /*arguments*/) {
-  co_return management::make_status_json(co_await management::get_status(context));
+Task<Result<Json>> get_status(Context context, const Json& arguments) {
+  management::ClusterStatus status = co_await management::get_status(context);
+  if (arguments.contains(kTokenPrefixArgument)) {  // These sentences name volumes and nodes.
+    status.problems.clear();
+    status.warnings.clear();
+  }
+  co_return management::make_status_json(status);
+}
+
+Task<Result<Json>> list_jobs(Context context, const Json& arguments) {
+  return load_page(management::list_jobs(context), management::make_job_json, arguments);
+}
+
+Task<Result<Json>> get_job(Context context, const Json& arguments) {
+  CO_ASSIGN_OR_RETURN(const management::JobInfo job,
+                      co_await management::get_job(context, get_text(arguments, "job")));
+  co_return management::make_job_json(job);
 }
 
 Task<Result<Json>> check_cluster(Context context, const Json& arguments) {

@@ -22,6 +22,8 @@ Handler list_volume_groups, set_volume_group, delete_volume_group;
 Handler list_volumes, get_volume, create_volume, delete_volume, resize_volume, rename_volume;
 Handler set_volume_limits, flatten_volume, attach_volume, move_volume, detach_volume;
 Handler hand_over_volume;
+Handler clone_volume, set_volume_labels, get_snapshot, list_jobs, get_job;
+Handler list_tokens, create_token, revoke_token;
 Handler list_snapshots, create_snapshot, create_snapshot_set, delete_snapshot;
 Handler clone_snapshot, roll_back_snapshot, attach_snapshot, detach_snapshot;
 Handler wait_until_up, declare_replicas_lost, force_quorum, resume_reclamation;

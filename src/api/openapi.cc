@@ -1,5 +1,6 @@
 #include "api/openapi.h"
 
+#include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "api/assets.h"
@@ -15,6 +16,9 @@ Json describe_value(const Parameter& parameter) {
                  {"description", parameter.description}};
   if (parameter.type == ParameterType::kStringList) {
     schema["items"] = {{"type", "string"}};
+  }
+  if (parameter.type == ParameterType::kStringMap) {
+    schema["additionalProperties"] = {{"type", "string"}};
   }
   return schema;
 }
@@ -66,6 +70,9 @@ Json describe_operation(const Route& route) {
   operation["responses"] = {{route.response_schema.empty() ? "204" : "200",
                              describe_response("Success", route.response_schema)},
                             {"default", describe_response("Failure", "Error")}};
+  if (std::ranges::count(route.parameters, kReturnObject.name, &Parameter::name) != 0) {
+    operation["responses"]["204"] = describe_response("Success, without the object", "");
+  }
   return operation;
 }
 

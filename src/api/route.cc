@@ -11,13 +11,13 @@ std::optional<std::string> get_variable_name(const std::string& segment) {
                                   : std::nullopt;
 }
 
-// Returns a discarded value if `text` is invalid, or nests more than a flat array. Copying a value
-// is recursive, so unlimited nesting could overflow the stack.
+// Returns a discarded value if `text` is invalid, or has a member that nests further values.
+// Copying a value is recursive, so unlimited nesting could overflow the stack.
 Json parse_flat_json(std::string_view text) {
   bool is_nested = false;
   const auto filter_value = [&](int depth, Json::parse_event_t event, const Json& /*value*/) {
-    is_nested |= (depth > 0 && event == Json::parse_event_t::object_start) ||
-                 (depth > 1 && event == Json::parse_event_t::array_start);
+    is_nested |= depth > 1 && (event == Json::parse_event_t::object_start ||
+                               event == Json::parse_event_t::array_start);
     return !is_nested;
   };
   Json document = Json::parse(text, filter_value, /*allow_exceptions=*/false);
@@ -27,6 +27,9 @@ Json parse_flat_json(std::string_view text) {
 bool has_type(const Json& value, ParameterType type) {
   if (type == ParameterType::kStringList) {
     return value.is_array() && std::ranges::all_of(value, &Json::is_string);
+  }
+  if (type == ParameterType::kStringMap) {
+    return value.is_object() && std::ranges::all_of(value, &Json::is_string);
   }
   return type == ParameterType::kString    ? value.is_string()
          : type == ParameterType::kInteger ? value.is_number_unsigned()
@@ -44,8 +47,9 @@ Result<Json> collect_values(const Route& route, const RequestTarget& target,
   }
   Json values = parse_flat_json(body.empty() ? "{}" : body);
   if (!values.is_object()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the body is not a JSON object of strings, numbers, booleans and lists");
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the body is not a JSON object of strings, numbers, booleans, lists and maps");
   }
   return values;
 }
@@ -53,7 +57,7 @@ Result<Json> collect_values(const Route& route, const RequestTarget& target,
 }  // namespace
 
 std::string_view format_parameter_type(ParameterType type) {
-  constexpr std::array kNames{"string", "integer", "boolean", "array"};
+  constexpr std::array kNames{"string", "integer", "boolean", "array", "object"};
   return kNames.at(std::to_underlying(type));
 }
 

@@ -12,7 +12,7 @@
 namespace caldera::api {
 
 // An integer is not negative.
-enum class ParameterType { kString, kInteger, kBoolean, kStringList };
+enum class ParameterType { kString, kInteger, kBoolean, kStringList, kStringMap };
 
 // Returns the name of `type` in JSON Schema.
 std::string_view format_parameter_type(ParameterType type);
@@ -24,6 +24,10 @@ struct Parameter {
   bool is_required;
   std::string_view description;
 };
+
+// Without it, a creation answers 204, as in release 0.3.0.
+inline constexpr Parameter kReturnObject{"return_object", ParameterType::kBoolean, false,
+                                         "Answers 200 with the new object, unless it is gone"};
 
 // The schema of a response that is text, in the Prometheus exposition format.
 inline constexpr std::string_view kMetricsSchema = "Metrics";
@@ -37,7 +41,8 @@ struct Route {
   std::vector<Parameter> parameters;
   std::string_view response_schema;  // A key of assets/schemas.json, or empty for no content.
 
-  // `arguments` is an object with the path variables and the validated parameters.
+  // `arguments` is an object with the path variables and the validated parameters. A null
+  // result is answered with 204.
   Task<Result<Json>> (*handler)(management::Context context, const Json& arguments);
 
   // The handler holds a row for every snapshot of the cluster, unless it has the argument "volume".

@@ -58,6 +58,14 @@ constexpr Parameter kKeepTime{"keep_seconds", kInteger, false, "Until it expires
 constexpr Parameter kRestoredName{"name", kString, false, "By default the former name"};
 constexpr Parameter kLeaveSchedules{"leave_schedules", kBoolean, false,
                                     "Also if a schedule then no longer selects the volume"};
+constexpr Parameter kLabels{"labels", kStringMap, false, "The labels to set"};
+constexpr Parameter kRemovedLabels{"remove", kStringList, false, "The keys of labels to remove"};
+constexpr Parameter kLabelFilter{"label", kString, false, "A volume's label: KEY or KEY=VALUE"};
+constexpr Parameter kCloneSize{"size_bytes", kInteger, false, "At least that of the source"};
+constexpr Parameter kAttachmentId{"attachment_id", kString, false, "The attachment of `client`"};
+constexpr Parameter kTokenPrefix{"volume_prefix", kString, false, "Limits it to these volumes"};
+constexpr Parameter kTokenReadOnly{"read_only", kBoolean, false, "Allows only GET"};
+constexpr Parameter kLifetime{"lifetime_seconds", kInteger, false, "By default 90 days"};
 constexpr Parameter kVolumeId{"volume_id", kString, false, "The `id` that the volume must have"};
 constexpr Parameter kSnapshotId{"snapshot_id", kString, false,
                                 "The `id` that the snapshot must have"};
@@ -92,6 +100,19 @@ const std::vector<Route> kRoutes = add_id_parameters({
      "Activate the newest format version", {}, "", handlers::finalize_upgrade},
     {"GET", "/v1/openapi.json", "get_openapi_document",
      "Get this document", {}, "OpenApiDocument", handlers::get_openapi_document},
+
+    {"GET", "/v1/jobs", "list_jobs",
+     "List the running jobs", {kLimit, kAfter, kSearch}, "JobPage", handlers::list_jobs},
+    {"GET", "/v1/jobs/{job}", "get_job",
+     "Get the progress of a job", {}, "Job", handlers::get_job},
+
+    {"GET", "/v1/tokens", "list_tokens",
+     "List the issued tokens", {kLimit, kAfter, kSearch}, "TokenPage", handlers::list_tokens},
+    {"POST", "/v1/tokens", "create_token",
+     "Issue a token, and get its secret", {kName, kTokenPrefix, kTokenReadOnly, kLifetime},
+     "TokenSecret", handlers::create_token},
+    {"DELETE", "/v1/tokens/{token}", "revoke_token",
+     "Revoke a token", {}, "", handlers::revoke_token},
 
     {"GET", "/v1/nodes", "list_nodes",
      "List nodes", {kLimit, kAfter, kSearch}, "NodePage", handlers::list_nodes},
@@ -222,16 +243,23 @@ const std::vector<Route> kRoutes = add_id_parameters({
      "Delete a group, and keep its volumes", {}, "", handlers::delete_volume_group},
 
     {"GET", "/v1/volumes", "list_volumes",
-     "List volumes", {kLimit, kAfter, kSearch, kGatewayFilter}, "VolumePage",
+     "List volumes", {kLimit, kAfter, kSearch, kGatewayFilter, kLabelFilter}, "VolumePage",
      handlers::list_volumes},
     {"POST", "/v1/volumes", "create_volume",
-     "Create an empty volume", {kName, kSize, kForGateway, kShardOf}, "", handlers::create_volume},
+     "Create an empty volume", {kName, kSize, kForGateway, kShardOf, kLabels, kReturnObject},
+     "Volume", handlers::create_volume},
     {"GET", "/v1/volumes/{volume}", "get_volume",
      "Describe a volume", {}, "Volume", handlers::get_volume},
     {"DELETE", "/v1/volumes/{volume}", "delete_volume",
      "Delete a detached volume with its snapshots", {}, "", handlers::delete_volume},
     {"POST", "/v1/volumes/{volume}/resize", "resize_volume",
      "Grow a volume", {kSize}, "", handlers::resize_volume},
+    {"POST", "/v1/volumes/{volume}/clone", "clone_volume",
+     "Create a volume with the current contents of another",
+     {kName, kCloneSize, kForGateway, kShardOf, kLabels, kReturnObject}, "Volume",
+     handlers::clone_volume},
+    {"POST", "/v1/volumes/{volume}/labels", "set_volume_labels",
+     "Set and remove labels", {kLabels, kRemovedLabels}, "", handlers::set_volume_labels},
     {"POST", "/v1/volumes/{volume}/rename", "rename_volume",
      "Rename a volume", {kName, kLeaveSchedules}, "", handlers::rename_volume},
     {"PUT", "/v1/volumes/{volume}/limits", "set_volume_limits",
@@ -245,10 +273,11 @@ const std::vector<Route> kRoutes = add_id_parameters({
      "Attach a volume, and get its NBD URI", {kGateway, kForce, kShared, kReadOnly, kHost},
      "Attachment", handlers::attach_volume},
     {"POST", "/v1/volumes/{volume}/detach", "detach_volume",
-     "Detach a volume, and revoke its URIs", {kForceDetach, kRevokedClient}, "",
+     "Detach a volume, and revoke its URIs", {kForceDetach, kRevokedClient, kAttachmentId}, "",
      handlers::detach_volume},
     {"POST", "/v1/volumes/{volume}/handover", "hand_over_volume",
-     "Fence the owner, and make a client the owner", {kNewOwner}, "", handlers::hand_over_volume},
+     "Fence the owner, and make a client the owner", {kNewOwner, kAttachmentId}, "",
+     handlers::hand_over_volume},
     {"PUT", "/v1/volumes/{volume}/protection", "protect_volume",
      "Protect a volume from deletion and rollback", {}, "", handlers::protect_volume},
     {"DELETE", "/v1/volumes/{volume}/protection", "unprotect_volume",
@@ -286,14 +315,17 @@ const std::vector<Route> kRoutes = add_id_parameters({
      "Delete a snapshot of every volume that has it", {}, "SnapshotSet",
      handlers::delete_snapshot_of_all_volumes},
     {"POST", "/v1/volumes/{volume}/snapshots", "create_snapshot",
-     "Take a snapshot", {kName}, "", handlers::create_snapshot},
+     "Take a snapshot", {kName, kReturnObject}, "Snapshot", handlers::create_snapshot},
+    {"GET", "/v1/volumes/{volume}/snapshots/{snapshot}", "get_snapshot",
+     "Describe a snapshot", {}, "Snapshot", handlers::get_snapshot},
     {"DELETE", "/v1/volumes/{volume}/snapshots/{snapshot}", "delete_snapshot",
      "Delete a detached snapshot; clones keep their data", {}, "", handlers::delete_snapshot},
     {"GET", "/v1/volumes/{volume}/snapshots/{snapshot}/diff", "list_changed_ranges",
      "List the ranges in which two snapshots differ", {kBase}, "ChangedRangePage",
      handlers::list_changed_ranges},
     {"POST", "/v1/volumes/{volume}/snapshots/{snapshot}/clone", "clone_snapshot",
-     "Create a volume from a snapshot", {kName, kForGateway, kShardOf}, "",
+     "Create a volume from a snapshot",
+     {kName, kCloneSize, kForGateway, kShardOf, kLabels, kReturnObject}, "Volume",
      handlers::clone_snapshot},
     {"POST", "/v1/volumes/{volume}/snapshots/{snapshot}/rollback", "roll_back_snapshot",
      "Return a detached volume to a snapshot", {}, "", handlers::roll_back_snapshot},
@@ -301,7 +333,8 @@ const std::vector<Route> kRoutes = add_id_parameters({
      "Attach a snapshot, and get its read-only NBD URI", {kGateway, kHost}, "Attachment",
      handlers::attach_snapshot},
     {"POST", "/v1/volumes/{volume}/snapshots/{snapshot}/detach", "detach_snapshot",
-     "Detach a snapshot, and revoke its URIs", {kRevokedClient}, "", handlers::detach_snapshot},
+     "Detach a snapshot, and revoke its URIs", {kRevokedClient, kAttachmentId}, "",
+     handlers::detach_snapshot},
 });
 // clang-format on
 

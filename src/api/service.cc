@@ -2,9 +2,11 @@
 
 #include "api/assets.h"
 #include "api/audit_log.h"
+#include "api/authorization.h"
 #include "api/routes.h"
 #include "base/counters.h"
 #include "base/log.h"
+#include "management/api_tokens.h"
 #include "management/idempotency.h"
 #include "management/object_ids.h"
 #include "management/requests.h"
@@ -32,11 +34,15 @@ std::optional<HttpResponse> find_dashboard_file(std::string_view target) {
 }
 
 HttpResponse make_unauthorized_response() {
-  HttpResponse response =
-      make_error_response(HttpStatus::kUnauthorized, "unauthorized",
-                          "the header 'Authorization: Bearer TOKEN' is missing or invalid");
+  HttpResponse response = make_error_response(HttpStatus::kUnauthorized, "unauthorized",
+                                              "the header 'Authorization: Bearer TOKEN' is missing "
+                                              "or invalid, or the token is revoked or expired");
   response.headers["WWW-Authenticate"] = "Bearer";
   return response;
+}
+
+HttpResponse make_forbidden_response(const Error& error) {
+  return make_error_response(HttpStatus::kForbidden, "forbidden", error.message);
 }
 
 HttpResponse make_no_route_response(const HttpRequest& request,
@@ -52,7 +58,7 @@ HttpResponse make_no_route_response(const HttpRequest& request,
 }
 
 HttpResponse make_success_response(const Route& route, const Json& result) {
-  if (route.response_schema.empty()) {
+  if (result.is_null()) {
     return {.status = HttpStatus::kNoContent};
   }
   if (route.response_schema == kMetricsSchema) {
@@ -105,7 +111,29 @@ Service::Service(Runtime runtime, ServiceOptions options)
       cluster_(runtime, {.metadata_addresses = options_.metadata_addresses,
                          .tracks_storage_nodes = false,
                          .refresh_interval = kViewRefreshInterval}),
-      operation_slots_(options_.max_operation_count) {}
+      operation_slots_(options_.max_operation_count),
+      token_lookup_slots_(options_.max_operation_count) {}
+
+Task<Result<std::optional<Grant>>> Service::authenticate_request(const HttpRequest& request) {
+  if (std::optional<Grant> grant = options_.tokens.authenticate(request.authorization)) {
+    co_return grant;
+  }
+  const std::string secret(get_bearer_token(request.authorization));
+  if (!secret.starts_with(management::kIssuedTokenPrefix)) {
+    co_return std::nullopt;
+  }
+  const management::Context context{cluster_, get_time() + options_.operation_timeout};
+  const auto permit = co_await run_until_deadline(token_lookup_slots_.acquire(), context.deadline);
+  const auto token = permit ? co_await management::find_api_token(context, secret)
+                            : make_error(ErrorCode::kOverloaded, "other lookups are in progress");
+  if (!token) {
+    // The client is not authenticated, so it must not learn the state of the cluster.
+    co_return make_error(ErrorCode::kUnavailable, "the cluster group has not verified the token");
+  }
+  co_return token->transform([](const management::ApiToken& found) {
+    return Grant{found.name, found.is_read_only, /*is_issued=*/true, found.volume_prefix};
+  });
+}
 
 Task<HttpResponse> Service::handle_request(const HttpRequest& request) {
   kRequests.add();
@@ -113,8 +141,12 @@ Task<HttpResponse> Service::handle_request(const HttpRequest& request) {
   if (auto file = is_read_only ? find_dashboard_file(request.target) : std::nullopt) {
     co_return *std::move(file);
   }
-  const std::optional<AccessLevel> level = options_.tokens.authenticate(request.authorization);
-  if (!level) {
+  const Result<std::optional<Grant>> authentication = co_await authenticate_request(request);
+  if (!authentication) {
+    co_return make_error_response(authentication.error());
+  }
+  const std::optional<Grant>& grant = *authentication;
+  if (!grant) {
     kUnauthorizedRequests.add();
     if (get_time() >= next_refusal_log_time_) {
       next_refusal_log_time_ = get_time() + kRefusalLogInterval;
@@ -123,28 +155,28 @@ Task<HttpResponse> Service::handle_request(const HttpRequest& request) {
     co_return make_unauthorized_response();
   }
   if (is_read_only) {
-    co_return co_await dispatch_request(request, *level);
+    co_return co_await dispatch_request(request, *grant);
   }
-  co_return co_await dispatch_audited_request(request, *level);
+  co_return co_await dispatch_audited_request(request, *grant);
 }
 
 // The first record precedes the change, so that a crash cannot leave a change unrecorded.
 Task<HttpResponse> Service::dispatch_audited_request(const HttpRequest& request,
-                                                     AccessLevel level) {
-  const std::string id = fmt::format("{:016x}", cluster_.get_runtime().random());
+                                                     const Grant& grant) {
+  const uint64_t id = cluster_.get_runtime().random();
   const auto append_record = [&](std::string_view event, const Json& details) {
-    Json record = {
-        {"time", management::format_time(get_wall_time())}, {"id", id}, {"event", event}};
-    record.update(details);
+    const Json record = make_audit_record(id, event, details);
     Status status = append_audit_record(options_.audit_log_path, record);
     if (!status) {
-      log_error("audit_record_failed", {{"id", id}, {"record", event}, {"error", status.error()}});
+      log_error(
+          "audit_record_failed",
+          {{"id", record["id"].get<std::string>()}, {"record", event}, {"error", status.error()}});
     }
     return status;
   };
   if (const Status status = append_record(
           "request", {{"peer", request.peer},
-                      {"token", format_access_level(level)},
+                      {"token", grant.token_name},
                       {"method", request.method},
                       {"target", request.target},
                       {"idempotency_key", management::to_json_or_null(request.idempotency_key)},
@@ -152,12 +184,12 @@ Task<HttpResponse> Service::dispatch_audited_request(const HttpRequest& request,
       !status) {
     co_return make_error_response(status.error());
   }
-  HttpResponse response = co_await dispatch_request(request, level);
+  HttpResponse response = co_await dispatch_request(request, grant);
   std::ignore = append_record("response", {{"status", std::to_underlying(response.status)}});
   co_return response;
 }
 
-Task<HttpResponse> Service::dispatch_request(const HttpRequest& request, AccessLevel level) {
+Task<HttpResponse> Service::dispatch_request(const HttpRequest& request, const Grant& grant) {
   const Result<RequestTarget> target = parse_request_target(request.target);
   if (!target) {
     co_return make_error_response(target.error());
@@ -172,12 +204,17 @@ Task<HttpResponse> Service::dispatch_request(const HttpRequest& request, AccessL
       allowed_methods.push_back(route.method);
       continue;
     }
-    if (!route.is_read_only() && level != AccessLevel::kAdmin) {
-      co_return make_error_response(HttpStatus::kForbidden, "forbidden",
-                                    fmt::format("{} needs the admin token", route.operation_id));
+    if (const Status status = authorize_route(grant, route); !status) {
+      co_return make_forbidden_response(status.error());
     }
     if (const Status status = route.read_parameters(*target, request.body, *arguments); !status) {
       co_return make_error_response(status.error());
+    }
+    if (const Status status = authorize_arguments(grant, route, *arguments); !status) {
+      co_return make_forbidden_response(status.error());
+    }
+    if (grant.volume_prefix && route.is_read_only()) {
+      (*arguments)[kTokenPrefixArgument] = *grant.volume_prefix;
     }
     co_return co_await run_operation(route, *arguments, request.idempotency_key);
   }

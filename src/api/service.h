@@ -27,8 +27,9 @@ class Service {
   Task<HttpResponse> handle_request(const HttpRequest& request);
 
  private:
-  Task<HttpResponse> dispatch_audited_request(const HttpRequest& request, AccessLevel level);
-  Task<HttpResponse> dispatch_request(const HttpRequest& request, AccessLevel level);
+  Task<Result<std::optional<Grant>>> authenticate_request(const HttpRequest& request);
+  Task<HttpResponse> dispatch_audited_request(const HttpRequest& request, const Grant& grant);
+  Task<HttpResponse> dispatch_request(const HttpRequest& request, const Grant& grant);
   Task<HttpResponse> run_operation(const Route& route, const Json& arguments,
                                    std::optional<std::string> idempotency_key);
   Task<Result<Json>> run_handler(const Route& route, const Json& arguments,
@@ -38,6 +39,7 @@ class Service {
   ClusterClient cluster_;
   std::vector<management::NodeInfo> last_nodes_;
   Semaphore operation_slots_;
+  Semaphore token_lookup_slots_;  // Bounds what clients without a valid token cost the cluster.
   Semaphore snapshot_listing_lock_{1};  // One such listing can take hundreds of MiB.
   Instant next_refusal_log_time_ = Instant::min();
 };

@@ -22,8 +22,9 @@ bool matches_token(std::string_view candidate, std::string_view token) {
 
 }  // namespace
 
-std::string_view format_access_level(AccessLevel level) {
-  return level == AccessLevel::kAdmin ? "admin" : "read-only";
+std::string_view get_bearer_token(std::string_view authorization) {
+  constexpr std::string_view kScheme = "Bearer ";
+  return boost::istarts_with(authorization, kScheme) ? authorization.substr(kScheme.size()) : "";
 }
 
 Result<std::string> generate_token() {
@@ -45,16 +46,15 @@ Result<std::string> parse_token(std::string_view text) {
   return token;
 }
 
-std::optional<AccessLevel> Tokens::authenticate(std::string_view authorization) const {
-  constexpr std::string_view kScheme = "Bearer ";
-  if (!boost::istarts_with(authorization, kScheme)) {
-    return std::nullopt;
-  }
-  const std::string_view candidate = authorization.substr(kScheme.size());
+std::optional<Grant> Tokens::authenticate(std::string_view authorization) const {
+  const std::string_view candidate = get_bearer_token(authorization);
   if (matches_token(candidate, read_only)) {
-    return AccessLevel::kReadOnly;
+    return Grant{.token_name = "read-only"};
   }
-  return matches_token(candidate, admin) ? std::optional(AccessLevel::kAdmin) : std::nullopt;
+  if (matches_token(candidate, admin)) {
+    return Grant{.token_name = "admin", .is_read_only = false};
+  }
+  return std::nullopt;
 }
 
 }  // namespace caldera::api

@@ -9,10 +9,16 @@
 
 namespace caldera::api {
 
-enum class AccessLevel { kReadOnly, kAdmin };
+// What a token permits. See api/authorization.h.
+struct Grant {
+  std::string token_name;
+  bool is_read_only = true;
+  bool is_issued = false;  // By the cluster. The other two tokens are files of the node.
+  std::optional<std::string> volume_prefix;
+};
 
-// Returns "read-only" or "admin".
-std::string_view format_access_level(AccessLevel level);
+// Returns the token in the Authorization header `authorization`, or an empty string.
+std::string_view get_bearer_token(std::string_view authorization);
 
 // Returns 256 random bits, in hexadecimal.
 Result<std::string> generate_token();
@@ -27,7 +33,7 @@ struct Tokens {
 
   // Returns what the Authorization header `authorization` grants. The duration of the call does not
   // depend on how many characters of a token are correct.
-  std::optional<AccessLevel> authenticate(std::string_view authorization) const;
+  std::optional<Grant> authenticate(std::string_view authorization) const;
 };
 
 }  // namespace caldera::api

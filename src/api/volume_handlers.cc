@@ -1,13 +1,53 @@
+#include "api/authorization.h"
 #include "api/handler_support.h"
 #include "management/flatten.h"
+#include "management/requests.h"
 
 namespace caldera::api::handlers {
 namespace {
 
 using management::SnapshotName;
 
-management::ShardSelection get_shard_selection(const Json& arguments) {
-  return {find_text(arguments, "shard_of"), find_text(arguments, "for_gateway")};
+management::CreationOptions get_creation_options(const Json& arguments) {
+  return {.neighbor = find_text(arguments, "shard_of"),
+          .gateway = find_text(arguments, "for_gateway"),
+          .labels = arguments.value("labels", Labels())};
+}
+
+// Runs `create`. With kReturnObject, then returns the object `name`, unless another request has
+// deleted or renamed it meanwhile.
+template <typename Name, typename Info>
+Task<Result<Json>> run_creation(Context context, const Json& arguments,
+                                std::function<Task<Status>(Context)> create, Name name,
+                                Task<Result<Info>> (*load_info)(Context, Name),
+                                Json (*make_json)(const Info&)) {
+  if (!arguments.value(kReturnObject.name, false)) {
+    co_return co_await run_without_content(create(context));
+  }
+  management::Attempt attempt;
+  CO_RETURN_IF_ERROR(co_await management::ensure_attempt(context, attempt));
+  CO_RETURN_IF_ERROR(co_await create(context));
+  // An attempt does not see the objects that are newer than itself.
+  const Result<Info> info =
+      co_await load_info({context.cluster, context.deadline}, std::move(name));
+  if (has_error(info, ErrorCode::kNotFound)) {
+    co_return Json();
+  }
+  CO_RETURN_IF_ERROR(info);
+  const bool is_another_object =
+      info->request_index != 0 && info->request_index != context.get_attempt_index();
+  co_return is_another_object ? Json() : make_json(*info);
+}
+
+Task<Result<Json>> create_clone(Context context, const Json& arguments, SnapshotName source) {
+  const std::string name = get_text(arguments, "name");
+  management::CreationOptions options = get_creation_options(arguments);
+  CO_RETURN_IF_ERROR(read_optional_integer(arguments, "size_bytes", options.clone_size_bytes));
+  const auto create = [&](Context creation_context) {
+    return management::clone_volumes_in_shard(creation_context, source, {name}, options);
+  };
+  co_return co_await run_creation(context, arguments, create, name, management::get_volume_info,
+                                  management::make_volume_json);
 }
 
 SnapshotName get_snapshot_name(const Json& arguments) {
@@ -22,8 +62,17 @@ management::AttachOptions get_attach_options(const Json& arguments) {
           .host = arguments.value("host", "")};
 }
 
-ClientId get_client(const Json& arguments) {
-  return ClientId(arguments.at("client").get<uint64_t>());
+bool names_client(const Json& arguments) {
+  return arguments.contains("client") || arguments.contains("attachment_id");
+}
+
+Result<management::ClientReference> get_client(const Json& arguments) {
+  if (!arguments.contains("client")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      R"(parameter "attachment_id" requires "client")");
+  }
+  return management::parse_client_reference(ClientId(arguments.at("client").get<uint64_t>()),
+                                            find_text(arguments, "attachment_id"));
 }
 
 Task<Result<Json>> run_attach(Task<Result<std::vector<management::Attachment>>> operation) {
@@ -64,13 +113,18 @@ Task<Result<uint64_t>> take_snapshot_set(Context context, const Json& arguments)
   co_return names.size();
 }
 
-// Lists all volumes if `gateway` is absent.
-Task<Result<std::vector<management::VolumeInfo>>> list_gateway_volumes(
-    Context context, std::optional<std::string> gateway) {
+Task<Result<std::vector<management::VolumeInfo>>> list_selected_volumes(Context context,
+                                                                        const Json& arguments) {
+  const std::optional<std::string> gateway = find_text(arguments, "gateway");
+  const std::string prefix = arguments.value(kTokenPrefixArgument, "");
   CO_ASSIGN_OR_RETURN(auto volumes, co_await management::list_volumes(context));
   std::erase_if(volumes, [&](const management::VolumeInfo& volume) {
-    return gateway && volume.gateway != gateway && volume.holder != gateway;
+    return !volume.name.starts_with(prefix) ||
+           (gateway && volume.gateway != gateway && volume.holder != gateway);
   });
+  if (const auto label = find_text(arguments, "label")) {
+    management::select_by_label(volumes, *label);
+  }
   co_return volumes;
 }
 
@@ -110,8 +164,8 @@ Task<Result<Json>> delete_volume_group(Context context, const Json& arguments) {
 }
 
 Task<Result<Json>> list_volumes(Context context, const Json& arguments) {
-  return load_page(list_gateway_volumes(context, find_text(arguments, "gateway")),
-                   management::make_volume_json, arguments);
+  return load_page(list_selected_volumes(context, arguments), management::make_volume_json,
+                   arguments);
 }
 
 Task<Result<Json>> get_volume(Context context, const Json& arguments) {
@@ -121,9 +175,23 @@ Task<Result<Json>> get_volume(Context context, const Json& arguments) {
 }
 
 Task<Result<Json>> create_volume(Context context, const Json& arguments) {
-  return run_without_content(management::create_volumes_in_shard(
-      context, {get_text(arguments, "name")}, arguments.at("size_bytes"),
-      get_shard_selection(arguments)));
+  const std::string name = get_text(arguments, "name");
+  const auto create = [name, &arguments](Context creation_context) {
+    return management::create_volumes_in_shard(creation_context, {name}, arguments.at("size_bytes"),
+                                               get_creation_options(arguments));
+  };
+  return run_creation(context, arguments, create, name, management::get_volume_info,
+                      management::make_volume_json);
+}
+
+Task<Result<Json>> clone_volume(Context context, const Json& arguments) {
+  return create_clone(context, arguments, {.volume = get_text(arguments, "volume")});
+}
+
+Task<Result<Json>> set_volume_labels(Context context, const Json& arguments) {
+  return run_without_content(management::set_volume_labels(
+      context, get_text(arguments, "volume"), arguments.value("labels", Labels()),
+      arguments.value("remove", std::vector<std::string>())));
 }
 
 Task<Result<Json>> delete_volume(Context context, const Json& arguments) {
@@ -170,17 +238,19 @@ Task<Result<Json>> attach_volume(Context context, const Json& arguments) {
 Task<Result<Json>> detach_volume(Context context, const Json& arguments) {
   const std::string name = get_text(arguments, "volume");
   const bool is_forced = arguments.value("force", false);
-  if (arguments.contains("client")) {
-    return run_without_content(
-        management::revoke_volume_client(context, name, get_client(arguments), is_forced));
+  if (names_client(arguments)) {
+    CO_ASSIGN_OR_RETURN(const auto client, get_client(arguments));
+    co_return co_await run_without_content(
+        management::revoke_volume_client(context, name, client, is_forced));
   }
   const auto detach = is_forced ? management::detach_volumes : management::detach_unused_volumes;
-  return run_without_content(detach(context, {name}));
+  co_return co_await run_without_content(detach(context, {name}));
 }
 
 Task<Result<Json>> hand_over_volume(Context context, const Json& arguments) {
-  return run_without_content(
-      management::hand_over_volume(context, get_text(arguments, "volume"), get_client(arguments)));
+  CO_ASSIGN_OR_RETURN(const auto client, get_client(arguments));
+  co_return co_await run_without_content(
+      management::hand_over_volume(context, get_text(arguments, "volume"), client));
 }
 
 Task<Result<Json>> list_snapshots(Context context, const Json& arguments) {
@@ -190,7 +260,18 @@ Task<Result<Json>> list_snapshots(Context context, const Json& arguments) {
 
 Task<Result<Json>> create_snapshot(Context context, const Json& arguments) {
   const SnapshotName name{get_text(arguments, "volume"), get_text(arguments, "name")};
-  return run_without_content(management::create_snapshots(context, {name}));
+  const auto create = [name](Context creation_context) {
+    return management::create_snapshots(creation_context, {name});
+  };
+  return run_creation(context, arguments, create, name, management::get_snapshot_info,
+                      management::make_snapshot_json);
+}
+
+Task<Result<Json>> get_snapshot(Context context, const Json& arguments) {
+  CO_ASSIGN_OR_RETURN(
+      const management::SnapshotInfo snapshot,
+      co_await management::get_snapshot_info(context, get_snapshot_name(arguments)));
+  co_return management::make_snapshot_json(snapshot);
 }
 
 Task<Result<Json>> create_snapshot_set(Context context, const Json& arguments) {
@@ -210,9 +291,9 @@ Task<Result<Json>> delete_snapshot(Context context, const Json& arguments) {
 }
 
 Task<Result<Json>> clone_snapshot(Context context, const Json& arguments) {
-  return run_without_content(management::clone_volumes_in_shard(
-      context, get_snapshot_name(arguments), {get_text(arguments, "name")},
-      get_shard_selection(arguments)));
+  const SnapshotName source = get_snapshot_name(arguments);
+  CO_RETURN_IF_ERROR(management::validate_name("snapshot", source.snapshot));
+  co_return co_await create_clone(context, arguments, source);
 }
 
 Task<Result<Json>> roll_back_snapshot(Context context, const Json& arguments) {
@@ -225,11 +306,13 @@ Task<Result<Json>> attach_snapshot(Context context, const Json& arguments) {
 }
 
 Task<Result<Json>> detach_snapshot(Context context, const Json& arguments) {
-  if (arguments.contains("client")) {
-    return run_without_content(management::revoke_snapshot_client(
-        context, get_snapshot_name(arguments), get_client(arguments)));
+  if (names_client(arguments)) {
+    CO_ASSIGN_OR_RETURN(const auto client, get_client(arguments));
+    co_return co_await run_without_content(
+        management::revoke_snapshot_client(context, get_snapshot_name(arguments), client));
   }
-  return run_without_content(management::detach_snapshots(context, {get_snapshot_name(arguments)}));
+  co_return co_await run_without_content(
+      management::detach_snapshots(context, {get_snapshot_name(arguments)}));
 }
 
 Task<Result<Json>> list_changed_ranges(Context context, const Json& arguments) {

@@ -43,7 +43,8 @@ auto run_with_cluster(Duration timeout, const GlobalOptions& options, Function m
   const management::Context context{
       .cluster = cluster,
       .deadline = get_time() + timeout,
-      .query_timeout = options.get_timeout(management::kDefaultQueryTimeout)};
+      .query_timeout = options.get_timeout(management::kDefaultQueryTimeout),
+      .unrecorded_command = &options.unrecorded_command};
   auto result = tls.loop->run(run_until_rejected(cluster, make_task(context, *tls.loop)));
   if (has_error(result, ErrorCode::kUnavailable)) {
     return std::unexpected(

@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "base/format_version.h"
+#include "cli/command_record.h"
 #include "cli/size.h"
 #include "cli/terminal.h"
 
@@ -164,6 +165,12 @@ Command& Command::add_text_list(const std::string& name, std::vector<std::string
   return *this;
 }
 
+Command& Command::add_repeated_text(const std::string& name, std::vector<std::string>& values,
+                                    const std::string& description) {
+  app_->add_option(name, values, description)->allow_extra_args(false);
+  return *this;
+}
+
 Command& Command::add_size(const std::string& name, uint64_t& value, const std::string& description,
                            Presence presence, uint64_t fraction_alignment) {
   const auto store_value = [=, &value](const std::string& text) {
@@ -241,6 +248,7 @@ int Command::run_program(const std::function<void(Command&)>& add_commands,
     return report_usage_error(program, error);
   }
 
+  invocation.options.unrecorded_command = make_command_record(arguments);
   Status status = invocation.action(invocation.options);
   if (status && !std::cout.flush()) {
     if (errno == EPIPE) {  // The reader, such as `head`, has exited, which needs no message.

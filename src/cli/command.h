@@ -16,6 +16,10 @@ namespace CLI {  // NOLINT(readability-identifier-naming)
 class App;
 }
 
+namespace caldera::proto {
+class CommandRecord;
+}
+
 namespace caldera::cli {
 
 inline constexpr int kExitSuccess = 0;
@@ -27,6 +31,8 @@ struct GlobalOptions {
   std::string config_path;
   bool prints_json = false;
   uint32_t timeout_seconds = 0;  // 0 for the command's default.
+  mutable std::shared_ptr<const proto::CommandRecord>
+      unrecorded_command;  // See management::Context.
 
   Duration get_timeout(Duration default_timeout = 30s) const {
     return timeout_seconds == 0 ? default_timeout : std::chrono::seconds(timeout_seconds);
@@ -74,6 +80,10 @@ class Command {
 
   Command& add_text_list(const std::string& name, std::vector<std::string>& values,
                          const std::string& description, Presence presence = Presence::kRequired);
+
+  // An option that takes one value, and may be repeated.
+  Command& add_repeated_text(const std::string& name, std::vector<std::string>& values,
+                             const std::string& description);
 
   // See parse_size() for `fraction_alignment`.
   Command& add_size(const std::string& name, uint64_t& value, const std::string& description,

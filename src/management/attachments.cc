@@ -256,6 +256,7 @@ Task<Result<std::vector<Attachment>>> attach_targets(Context context, const Targ
         // The response to a repeated request names the gateway that the first attempt chose.
         RETURN_IF_ERROR(check_gateway_exists(gateways, result.gateway()));
         attachments[index].gateway = result.gateway();
+        attachments[index].id = AttachmentId(result.attachment());
         attachments[index].client = get_client_number(ClientId(result.client()));
         if (result.has_owner()) {
           attachments[index].owner = ClientId(result.owner());

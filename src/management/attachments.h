@@ -29,6 +29,7 @@ struct Attachment {
   ClientId client;
   std::optional<ClientId> owner;  // The client for whose close the writes of `client` would wait.
   Status reachability;            // Of `gateway`, from `AttachOptions::client_network`.
+  AttachmentId id;
 };
 
 // Returns the attachments in argument order. Each attach makes a new client, with its own URI.

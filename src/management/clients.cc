@@ -1,5 +1,6 @@
 #include "management/clients.h"
 
+#include "management/object_ids.h"
 #include "management/targets.h"
 #include "management/usage_guards.h"
 
@@ -15,10 +16,11 @@ Task<Status> begin_client_change(Context& context, Attempt& attempt, std::string
 // Unlike check_item_status(), keeps the message of kNotFound, which names the client.
 Task<Status> change_client(Context context, Target target,
                            rpc::Method<proto::ClientRequest, proto::BatchResponse> method,
-                           ClientId client, bool is_forced) {
+                           ClientReference client, bool is_forced) {
   proto::ClientRequest request;
   *request.add_targets() = target.id;
-  request.set_client(client.value);
+  request.set_client(client.client.value);
+  request.set_attachment(client.attachment.value);
   request.set_force(is_forced);
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await call_shard(context, target.shard, method, std::move(request)));
@@ -46,7 +48,16 @@ std::string format_client(ClientId client, std::string_view host) {
   return fmt::format("client {}{}{}", client, host.empty() ? "" : " on ", host);
 }
 
-Task<Status> hand_over_volume(Context context, std::string name, ClientId client) {
+Result<ClientReference> parse_client_reference(ClientId client,
+                                               const std::optional<std::string>& attachment_id) {
+  ClientReference reference(client);
+  if (attachment_id) {
+    ASSIGN_OR_RETURN(reference.attachment, parse_attachment_id(*attachment_id));
+  }
+  return reference;
+}
+
+Task<Status> hand_over_volume(Context context, std::string name, ClientReference client) {
   CO_RETURN_IF_ERROR(validate_name("volume", name));
   Attempt attempt;
   CO_RETURN_IF_ERROR(co_await begin_client_change(context, attempt, "a handover"));
@@ -54,20 +65,20 @@ Task<Status> hand_over_volume(Context context, std::string name, ClientId client
   co_return co_await change_client(context, targets.front(), methods::kHandOver, client, false);
 }
 
-Task<Status> revoke_volume_client(Context context, std::string name, ClientId client,
+Task<Status> revoke_volume_client(Context context, std::string name, ClientReference client,
                                   bool is_forced) {
   CO_RETURN_IF_ERROR(validate_name("volume", name));
   Attempt attempt;
   CO_RETURN_IF_ERROR(co_await begin_client_change(context, attempt, "revoking a client"));
   CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, {name}));
   if (!is_forced) {
-    CO_RETURN_IF_ERROR(co_await check_no_active_owner(context, targets, client));
+    CO_RETURN_IF_ERROR(co_await check_no_active_owner(context, targets, client.client));
   }
   co_return co_await change_client(context, targets.front(), methods::kRevokeClient, client,
                                    is_forced);
 }
 
-Task<Status> revoke_snapshot_client(Context context, SnapshotName name, ClientId client) {
+Task<Status> revoke_snapshot_client(Context context, SnapshotName name, ClientReference client) {
   CO_RETURN_IF_ERROR(validate_snapshot_names({&name, 1}));
   Attempt attempt;
   CO_RETURN_IF_ERROR(co_await begin_client_change(context, attempt, "revoking a client"));

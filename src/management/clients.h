@@ -30,17 +30,31 @@ std::vector<ClientInfo> make_client_list(
 // Returns "client 3 on HOST", or "client 3" if `host` is empty.
 std::string format_client(ClientId client, std::string_view host);
 
+// Each attachment numbers its clients from 0, so a number alone may mean a later attachment's.
+struct ClientReference {
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  ClientReference(ClientId client, AttachmentId attachment = {})
+      : client(client), attachment(attachment) {}
+
+  ClientId client;
+  AttachmentId attachment;  // 0 for the current one.
+};
+
+// `attachment_id` is a result of format_attachment_id(). Fails with kInvalidArgument.
+Result<ClientReference> parse_client_reference(ClientId client,
+                                               const std::optional<std::string>& attachment_id);
+
 // These three return once the change is in force at the gateway. kNotFound: there is no such
 // client.
 
 // Fences the owner, and makes `client` the owner. kConflict: `client` is read-only, or the
 // attachment is shared.
-Task<Status> hand_over_volume(Context context, std::string name, ClientId client);
+Task<Status> hand_over_volume(Context context, std::string name, ClientReference client);
 
 // Revoking the last client detaches. kConflict: `client` is an owner that is not disconnected, and
 // `is_forced` is not set.
-Task<Status> revoke_volume_client(Context context, std::string name, ClientId client,
+Task<Status> revoke_volume_client(Context context, std::string name, ClientReference client,
                                   bool is_forced);
-Task<Status> revoke_snapshot_client(Context context, SnapshotName name, ClientId client);
+Task<Status> revoke_snapshot_client(Context context, SnapshotName name, ClientReference client);
 
 }  // namespace caldera::management

@@ -9,9 +9,14 @@
 
 #include <algorithm>
 #include <map>
+#include <memory>
 
 #include "protocol/cluster_client.h"
 #include "protocol/request_id.h"
+
+namespace caldera::proto {
+class CommandRecord;
+}
 
 namespace caldera::management {
 
@@ -48,6 +53,8 @@ struct Context {
   // For a server: the nodes of its last scrape, which replace the membership while it is
   // unavailable.
   std::vector<NodeInfo>* last_nodes = nullptr;
+  // For the CLI: its command, until the cluster has it in an audit log. See reserve_request_id().
+  std::shared_ptr<const proto::CommandRecord>* unrecorded_command = nullptr;
 
   bool is_repeated() const { return attempt != nullptr && attempt->is_repeated; }
   bool is_replay() const { return attempt != nullptr && attempt->replay_shard != ShardId(); }
@@ -65,16 +72,21 @@ struct Context {
 class RenewableContext {
  public:
   explicit RenewableContext(Context context)
-      : cluster_(context.cluster), timeout_(context.deadline - get_time()) {}
+      : cluster_(context.cluster),
+        timeout_(context.deadline - get_time()),
+        unrecorded_command_(context.unrecorded_command) {}
 
   Context renew_deadline() const {
     const Instant now = get_time();
-    return {cluster_, now + std::min(timeout_, Instant::max() - now)};
+    return {.cluster = cluster_,
+            .deadline = now + std::min(timeout_, Instant::max() - now),
+            .unrecorded_command = unrecorded_command_};
   }
 
  private:
   ClusterClient& cluster_;
   Duration timeout_;
+  std::shared_ptr<const proto::CommandRecord>* unrecorded_command_;
 };
 
 }  // namespace caldera::management

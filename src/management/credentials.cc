@@ -103,6 +103,7 @@ Task<Status> revoke_credentials(Context context, Revocations revocations, bool i
   if (!is_forced) {
     CO_RETURN_IF_ERROR(co_await check_credentials_unused(context, revocations));
   }
+  CO_RETURN_IF_ERROR(co_await record_command(context));
   CO_RETURN_IF_ERROR(co_await call_cluster_group(context, methods::kRevokeCredentials,
                                                  rpc::encode_revocations(revocations)));
   context.cluster.get_runtime().network.add_revocations(revocations);

@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include "management/object_ids.h"
 #include "management/recovery/recovery_plan.h"
 
 namespace caldera::management {
@@ -21,12 +22,23 @@ Json make_clients_json(const std::vector<ClientInfo>& clients) {
   return array;
 }
 
+Json make_attachment_id_json(AttachmentId attachment) {
+  return attachment == AttachmentId() ? Json() : Json(format_attachment_id(attachment));
+}
+
+Json make_parent_json(const CloneSource& source) {
+  return {{"volume", source.volume},
+          {"volume_id", source.volume_id},
+          {"snapshot", to_json_or_null(source.snapshot)}};
+}
+
 }  // namespace
 
 Json make_attachment_json(const Attachment& attachment) {
   return {{"name", attachment.name},
           {"gateway", attachment.gateway},
           {"uri", attachment.uri},
+          {"attachment_id", make_attachment_id_json(attachment.id)},
           {"client", attachment.client.value},
           {"owner", attachment.owner ? Json(attachment.owner->value) : Json()}};
 }
@@ -76,6 +88,13 @@ Json make_group_json(const GroupInfo& group) {
           {"nodes", group.nodes},
           {"leaving_nodes", group.leaving_nodes},
           {"settled", group.is_converged}};
+}
+
+Json make_job_json(const JobInfo& job) {
+  return {{"name", job.name},
+          {"running", job.is_running},
+          {"remaining", job.remaining_count},
+          {"unit", job.unit}};
 }
 
 Json make_metadata_node_json(const MetadataNodeInfo& node) {
@@ -143,6 +162,7 @@ Json make_snapshot_json(const SnapshotInfo& snapshot) {
           {"created_at", format_time(snapshot.created_at)},
           {"size_bytes", snapshot.size_bytes},
           {"gateway", to_json_or_null(snapshot.gateway)},
+          {"attachment_id", make_attachment_id_json(snapshot.attachment)},
           {"clients", make_clients_json(snapshot.clients)}};
 }
 
@@ -175,6 +195,18 @@ Json make_stop_assessment_json(const StopAssessment& assessment) {
           {"nodes", assessment.names},
           {"problems", assessment.problems},
           {"warnings", assessment.warnings}};
+}
+
+Json make_token_json(const ApiToken& token) {
+  return {{"name", token.name},
+          {"volume_prefix", to_json_or_null(token.volume_prefix)},
+          {"read_only", token.is_read_only},
+          {"created_at", format_time(token.created_at)},
+          {"expires_at", format_time(token.expires_at)}};
+}
+
+Json make_token_secret_json(const std::string& name, const std::string& secret) {
+  return {{"name", name}, {"secret", secret}};
 }
 
 Json make_trash_entry_json(const TrashEntry& entry) {
@@ -213,10 +245,14 @@ Json make_usage_total_json(const UsageTotal& total) {
 Json make_volume_json(const VolumeInfo& volume) {
   return {{"name", volume.name},
           {"id", volume.id},
+          {"created_at", to_json_or_null(volume.created_at.transform(format_time))},
+          {"parent", to_json_or_null(volume.parent.transform(make_parent_json))},
+          {"labels", volume.labels},
           {"size_bytes", volume.size_bytes},
           {"gateway", to_json_or_null(volume.gateway)},
           {"holder", to_json_or_null(volume.holder)},
           {"shared", volume.is_shared},
+          {"attachment_id", make_attachment_id_json(volume.attachment)},
           {"clients", make_clients_json(volume.clients)},
           {"shard", volume.shard.value},
           {"snapshot_count", volume.snapshot_count},

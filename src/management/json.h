@@ -5,11 +5,13 @@
 #include <optional>
 #include <string>
 
+#include "management/api_tokens.h"
 #include "management/attachments.h"
 #include "management/changes.h"
 #include "management/check.h"
 #include "management/credentials.h"
 #include "management/drain.h"
+#include "management/jobs.h"
 #include "management/maintenance.h"
 #include "management/metadata_groups.h"
 #include "management/rebalance.h"
@@ -33,6 +35,7 @@ Json make_check_json(const CheckReport& report);
 Json make_credential_json(const NodeCredential& credential);
 Json make_drain_json(const DrainProgress& drain);
 Json make_group_json(const GroupInfo& group);
+Json make_job_json(const JobInfo& job);
 Json make_metadata_node_json(const MetadataNodeInfo& node);
 Json make_node_json(const NodeInfo& node);
 Json make_rebalance_json(const RebalanceStatus& status);
@@ -41,6 +44,8 @@ Json make_schedule_json(const ScheduleInfo& schedule);
 Json make_snapshot_json(const SnapshotInfo& snapshot);
 Json make_status_json(const ClusterStatus& status);
 Json make_stop_assessment_json(const StopAssessment& assessment);
+Json make_token_json(const ApiToken& token);
+Json make_token_secret_json(const std::string& name, const std::string& secret);
 Json make_trash_entry_json(const TrashEntry& entry);
 Json make_usage_json(const Usage& usage);
 Json make_usage_total_json(const UsageTotal& total);

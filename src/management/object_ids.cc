@@ -1,5 +1,7 @@
 #include "management/object_ids.h"
 
+#include <charconv>
+
 #include "management/targets.h"
 
 namespace caldera::management {
@@ -24,6 +26,22 @@ std::string format_snapshot_id(const proto::SnapshotInfo& snapshot) {
       compute_fingerprint(fmt::format("{} {} {} {}", snapshot.volume(), snapshot.request_index(),
                                       snapshot.created_at_ms(), snapshot.name()));
   return fmt::format("snap-{:02x}", fmt::join(to_bytes(digest).first(kDigestPrefixSize), ""));
+}
+
+std::string format_attachment_id(AttachmentId attachment) {
+  return fmt::format("att-{:016x}", attachment.value);
+}
+
+Result<AttachmentId> parse_attachment_id(std::string_view text) {
+  const std::string_view digits = text.substr(text.find('-') + 1);
+  AttachmentId attachment;
+  std::from_chars(digits.begin(), digits.end(), attachment.value, 16);
+  if (attachment == AttachmentId() || format_attachment_id(attachment) != text) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid attachment ID {:?}: expected \"att-\" and 16 hexadecimal digits",
+                      text);
+  }
+  return attachment;
 }
 
 Task<Status> check_volume_id(Context context, std::string volume, std::string expected_id) {

@@ -3,6 +3,13 @@
 #include "protocol/idempotency_methods.h"
 
 namespace caldera::management {
+namespace {
+
+bool has_unrecorded_command(const Context& context) {
+  return context.unrecorded_command != nullptr && *context.unrecorded_command != nullptr;
+}
+
+}  // namespace
 
 std::string generate_request_id(Context context) {
   std::array<std::byte, 16> bytes{};
@@ -11,12 +18,27 @@ std::string generate_request_id(Context context) {
 }
 
 Task<Result<std::string>> reserve_request_id(Context context) {
-  const auto response = co_await call_cluster_group(context, methods::kReserveRequestIndex, {});
+  proto::ReserveRequestIndexRequest request;
+  if (has_unrecorded_command(context)) {
+    *request.mutable_command() = **context.unrecorded_command;
+  }
+  const auto response =
+      co_await call_cluster_group(context, methods::kReserveRequestIndex, request);
+  if (request.has_command() && (response || has_error(response, ErrorCode::kUnsupported))) {
+    context.unrecorded_command->reset();
+  }
   if (has_error(response, ErrorCode::kUnsupported)) {
     co_return generate_request_id(context);
   }
   CO_RETURN_IF_ERROR(response);
   co_return make_request_prefix(response->index(), context.cluster.get_runtime().random());
+}
+
+Task<Status> record_command(Context context) {
+  if (has_unrecorded_command(context)) {
+    CO_RETURN_IF_ERROR(co_await reserve_request_id(context));
+  }
+  co_return Status();
 }
 
 Task<Status> ensure_attempt(Context& context, Attempt& attempt) {

@@ -32,7 +32,11 @@ std::vector<std::span<const T>> split_into_batches(std::span<const T> items,
 std::string generate_request_id(Context context);
 
 // Returns a new prefix as in protocol/request_id.h, or random bytes below format version 3.
+// The same request writes the context's `unrecorded_command` to the audit log.
 Task<Result<std::string>> reserve_request_id(Context context);
+
+// Does only the latter, for a change without a request identifier.
+Task<Status> record_command(Context context);
 
 // Makes `context` use `attempt`, unless it has one. The rest of the operation then changes only the
 // objects that have their names now, however long its checks take.

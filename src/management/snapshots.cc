@@ -255,6 +255,18 @@ Task<Result<SnapshotSetProgress>> create_snapshot_set(Context context, const std
   co_return progress;
 }
 
+SnapshotInfo make_snapshot_info(const proto::SnapshotInfo& message) {
+  return {.volume = message.volume_name(),
+          .name = message.name(),
+          .id = format_snapshot_id(message),
+          .created_at = WallTime(message.created_at_ms() * 1ms),
+          .size_bytes = message.size_bytes(),
+          .gateway = message.gateway().empty() ? std::nullopt : std::optional(message.gateway()),
+          .clients = make_client_list(message.clients()),
+          .attachment = AttachmentId(message.attachment()),
+          .request_index = message.request_index()};
+}
+
 Task<Status> list_shard_snapshots(Context context, ShardId shard, uint64_t volume,
                                   SnapshotsByVolume& snapshots) {
   CO_ASSIGN_OR_RETURN(const auto listed, co_await load_shard_snapshots(context, shard, volume));
@@ -262,14 +274,7 @@ Task<Status> list_shard_snapshots(Context context, ShardId shard, uint64_t volum
     if (is_trash_name(snapshot.volume_name())) {
       continue;
     }
-    snapshots[snapshot.volume_name()].push_back(
-        {.volume = snapshot.volume_name(),
-         .name = snapshot.name(),
-         .id = format_snapshot_id(snapshot),
-         .created_at = WallTime(snapshot.created_at_ms() * 1ms),
-         .size_bytes = snapshot.size_bytes(),
-         .gateway = snapshot.gateway().empty() ? std::nullopt : std::optional(snapshot.gateway()),
-         .clients = make_client_list(snapshot.clients())});
+    snapshots[snapshot.volume_name()].push_back(make_snapshot_info(snapshot));
   }
   co_return Status();
 }
@@ -418,6 +423,13 @@ Task<Result<std::vector<SnapshotInfo>>> list_snapshots(Context context,
     std::ranges::move(volume_snapshots, std::back_inserter(sorted));
   }
   co_return sorted;
+}
+
+Task<Result<SnapshotInfo>> get_snapshot_info(Context context, SnapshotName name) {
+  CO_ASSIGN_OR_RETURN(const Targets targets,
+                      co_await resolve_snapshots(context, {std::move(name)}));
+  CO_ASSIGN_OR_RETURN(const auto snapshots, co_await get_snapshots(context, targets));
+  co_return make_snapshot_info(snapshots.front());
 }
 
 Task<Status> roll_back_snapshot(Context context, SnapshotName name) {

@@ -17,6 +17,8 @@ struct SnapshotInfo {
   uint64_t size_bytes = 0;
   std::optional<std::string> gateway;  // Absent if the snapshot is detached.
   std::vector<ClientInfo> clients;
+  AttachmentId attachment;
+  uint64_t request_index = 0;  // Of its creation, or 0 if unknown.
 };
 
 // Up to 2,048 snapshots of volumes in one shard are taken at one instant, and so are those of one
@@ -46,6 +48,8 @@ Task<Result<uint64_t>> delete_snapshot_of_all_volumes(Context context, std::stri
 // Returns the snapshots of `volume`, or of all volumes, sorted by volume name and then by age.
 Task<Result<std::vector<SnapshotInfo>>> list_snapshots(Context context,
                                                        std::optional<std::string> volume);
+
+Task<Result<SnapshotInfo>> get_snapshot_info(Context context, SnapshotName name);
 
 // Makes the volume show the snapshot, and keeps all snapshots. kConflict: the volume is attached.
 Task<Status> roll_back_snapshot(Context context, SnapshotName name);

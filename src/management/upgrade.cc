@@ -50,6 +50,7 @@ Task<Status> finalize_upgrade(Context context) {
   if (membership.format_version() < kNewestFormatVersion) {
     CO_RETURN_IF_ERROR(co_await check_nodes_answer(context, membership));
   }
+  CO_RETURN_IF_ERROR(co_await record_command(context));
   proto::ActivateFormatRequest request;
   request.set_format_version(kNewestFormatVersion);
   CO_RETURN_IF_ERROR(

@@ -17,23 +17,41 @@ VolumeLimits make_volume_limits(const proto::VolumeLimits& message) {
   return {message.iops(), message.bytes_per_second(), std::max(message.burst_seconds(), 1U)};
 }
 
+std::optional<CloneSource> make_clone_source(const proto::VolumeAttributes& attributes) {
+  if (!attributes.has_source()) {
+    return std::nullopt;
+  }
+  const proto::VolumeAttributes::Source& source = attributes.source();
+  return CloneSource{format_volume_id(source.volume()), source.volume_name(),
+                     source.snapshot().empty() ? std::nullopt : std::optional(source.snapshot())};
+}
+
 VolumeInfo make_volume_info(const proto::VolumeInfo& message, ShardId shard) {
-  return {.name = message.name(),
-          .id = format_volume_id(message.volume()),
-          .size_bytes = message.size_bytes(),
-          .gateway = message.gateway().empty() ? std::nullopt : std::optional(message.gateway()),
-          .holder = message.holder().empty() ? std::nullopt : std::optional(message.holder()),
-          .is_shared = message.is_shared(),
-          .shard = shard,
-          .snapshot_count = message.snapshot_count(),
-          .stored_bytes = message.stored_bytes(),
-          .limits = make_volume_limits(message.limits()),
-          .chain_depth = message.chain_depth(),
-          .is_flattening = message.is_flattening(),
-          .is_protected = message.is_protected(),
-          .usage = make_usage_figures(message.usage()),
-          .snapshot_used_bytes = message.snapshot_used_bytes(),
-          .clients = make_client_list(message.clients())};
+  const proto::VolumeAttributes& attributes = message.attributes();
+  const std::chrono::milliseconds creation_time(attributes.created_at_ms());
+  return {
+      .name = message.name(),
+      .id = format_volume_id(message.volume()),
+      .size_bytes = message.size_bytes(),
+      .gateway = message.gateway().empty() ? std::nullopt : std::optional(message.gateway()),
+      .holder = message.holder().empty() ? std::nullopt : std::optional(message.holder()),
+      .is_shared = message.is_shared(),
+      .shard = shard,
+      .snapshot_count = message.snapshot_count(),
+      .stored_bytes = message.stored_bytes(),
+      .limits = make_volume_limits(message.limits()),
+      .chain_depth = message.chain_depth(),
+      .is_flattening = message.is_flattening(),
+      .is_protected = message.is_protected(),
+      .usage = make_usage_figures(message.usage()),
+      .snapshot_used_bytes = message.snapshot_used_bytes(),
+      .clients = make_client_list(message.clients()),
+      .attachment = AttachmentId(message.attachment()),
+      .unflattened_bytes = message.unflattened_bytes(),
+      .labels = decode_labels(attributes.labels()),
+      .created_at = creation_time == 0ms ? std::nullopt : std::optional(WallTime(creation_time)),
+      .request_index = attributes.request_index(),
+      .parent = make_clone_source(attributes)};
 }
 
 Task<Status> check_volumes_absent(Context context, std::span<const std::string> names) {
@@ -63,22 +81,43 @@ Task<Result<proto::ChangeVolumesRequest>> make_request_for_gateway(Context conte
   co_return request;
 }
 
-Task<Result<proto::ChangeVolumesRequest>> make_creation_request(Context context,
-                                                                ShardSelection selection) {
-  if (selection.gateway && selection.neighbor) {
+Task<Result<proto::ChangeVolumesRequest>> make_request_for_shard(Context context,
+                                                                 const CreationOptions& options) {
+  if (options.gateway && options.neighbor) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "--for-gateway and --shard-of exclude each other");
   }
-  if (selection.gateway) {
-    co_return co_await make_request_for_gateway(context, *selection.gateway);
+  if (options.gateway) {
+    co_return co_await make_request_for_gateway(context, *options.gateway);
   }
   proto::ChangeVolumesRequest request;
-  if (selection.neighbor) {
+  if (options.neighbor) {
     CO_ASSIGN_OR_RETURN(const Targets targets,
-                        co_await resolve_volumes(context, {*selection.neighbor}));
+                        co_await resolve_volumes(context, {*options.neighbor}));
     request.set_shard(targets.front().shard.value);
   }
   co_return request;
+}
+
+Task<Result<proto::ChangeVolumesRequest>> make_creation_request(Context context,
+                                                                CreationOptions options) {
+  CO_RETURN_IF_ERROR(validate_labels(options.labels));
+  CO_ASSIGN_OR_RETURN(auto request, co_await make_request_for_shard(context, options));
+  if (!options.labels.empty()) {
+    CO_RETURN_IF_ERROR(co_await require_active_format(context, kFormatVersion4, "a label"));
+    *request.mutable_attributes()->mutable_labels() = encode_labels(options.labels);
+  }
+  co_return request;
+}
+
+Task<Status> check_source_exists(Context context, SnapshotName source) {
+  if (source.snapshot.empty()) {
+    CO_RETURN_IF_ERROR(co_await resolve_volumes(context, {source.volume}));
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, {source}));
+  CO_RETURN_IF_ERROR(co_await get_snapshots(context, targets));
+  co_return Status();
 }
 
 }  // namespace
@@ -97,31 +136,38 @@ Task<Status> clone_volume(Context context, SnapshotName source, std::string name
 }
 
 Task<Status> create_volumes_in_shard(Context context, std::vector<std::string> names,
-                                     uint64_t size_bytes, ShardSelection selection) {
+                                     uint64_t size_bytes, CreationOptions options) {
   CO_RETURN_IF_ERROR(validate_volume_names(names));
   CO_RETURN_IF_ERROR(validate_volume_size(size_bytes));
   if (!context.is_repeated()) {
     CO_RETURN_IF_ERROR(co_await check_volumes_absent(context, names));
   }
-  CO_ASSIGN_OR_RETURN(auto request, co_await make_creation_request(context, std::move(selection)));
+  CO_ASSIGN_OR_RETURN(auto request, co_await make_creation_request(context, std::move(options)));
   request.mutable_create()->set_size_bytes(size_bytes);
   co_return co_await change_volumes(context, names, std::move(request));
 }
 
 Task<Status> clone_volumes_in_shard(Context context, SnapshotName source,
-                                    std::vector<std::string> names, ShardSelection selection) {
+                                    std::vector<std::string> names, CreationOptions options) {
   CO_RETURN_IF_ERROR(validate_volume_names(names));
-  CO_RETURN_IF_ERROR(validate_snapshot_names({&source, 1}));
+  CO_RETURN_IF_ERROR(source.snapshot.empty() ? validate_name("volume", source.volume)
+                                             : validate_snapshot_names({&source, 1}));
+  const std::optional<uint64_t> size_bytes = options.clone_size_bytes;
+  CO_RETURN_IF_ERROR(size_bytes ? validate_volume_size(*size_bytes) : Status());
+  if (source.snapshot.empty() || size_bytes) {
+    CO_RETURN_IF_ERROR(co_await require_active_format(
+        context, kFormatVersion4, size_bytes ? "a clone with a size" : "a clone of a volume"));
+  }
   Attempt attempt;
   CO_RETURN_IF_ERROR(co_await ensure_attempt(context, attempt));
   if (!context.is_repeated()) {
-    CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, {source}));
-    CO_RETURN_IF_ERROR(co_await get_snapshots(context, targets));
+    CO_RETURN_IF_ERROR(co_await check_source_exists(context, source));
     CO_RETURN_IF_ERROR(co_await check_volumes_absent(context, names));
   }
-  CO_ASSIGN_OR_RETURN(auto request, co_await make_creation_request(context, std::move(selection)));
+  CO_ASSIGN_OR_RETURN(auto request, co_await make_creation_request(context, std::move(options)));
   request.mutable_clone()->set_volume(source.volume);
   request.mutable_clone()->set_snapshot(source.snapshot);
+  request.mutable_clone()->set_size_bytes(size_bytes.value_or(0));
   co_return co_await change_volumes(context, names, std::move(request));
 }
 
@@ -204,6 +250,30 @@ Task<Status> set_volumes_protected(Context context, std::vector<std::string> nam
   proto::ProtectVolumesRequest request;
   request.set_is_protected(is_protected);
   co_return co_await apply_to_targets(context, targets, methods::kProtectVolumes, request);
+}
+
+Task<Status> set_volume_labels(Context context, std::string name, Labels labels,
+                               std::vector<std::string> removed_keys) {
+  CO_RETURN_IF_ERROR(validate_labels(labels));
+  proto::SetLabelsRequest request;
+  *request.mutable_labels() = encode_labels(labels);
+  for (const std::string& key : removed_keys) {
+    CO_RETURN_IF_ERROR(validate_labels({{key, ""}}));
+    request.add_removed_keys(key);
+  }
+  CO_RETURN_IF_ERROR(co_await require_active_format(context, kFormatVersion4, "a label"));
+  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, {std::move(name)}));
+  co_return co_await apply_to_targets(context, targets, methods::kSetLabels, request);
+}
+
+void select_by_label(std::vector<VolumeInfo>& volumes, const std::string& selector) {
+  const size_t separator = selector.find('=');
+  const std::string key = selector.substr(0, separator);
+  std::erase_if(volumes, [&](const VolumeInfo& volume) {
+    const auto label = volume.labels.find(key);
+    return label == volume.labels.end() ||
+           (separator != std::string::npos && label->second != selector.substr(separator + 1));
+  });
 }
 
 Task<Result<std::vector<VolumeInfo>>> list_volumes(Context context) {

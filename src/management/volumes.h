@@ -7,6 +7,7 @@
 #include "management/clients.h"
 #include "management/context.h"
 #include "management/names.h"
+#include "protocol/labels.h"
 #include "protocol/usage.pb.h"
 
 namespace caldera::management {
@@ -34,6 +35,13 @@ struct UsageFigures {
 
 UsageFigures make_usage_figures(const proto::UsageFigures& message);
 
+// What a clone was created from, with the names of that time.
+struct CloneSource {
+  std::string volume_id;
+  std::string volume;
+  std::optional<std::string> snapshot;  // Absent for a clone of the volume itself.
+};
+
 struct VolumeInfo {
   std::string name;
   std::string id;
@@ -51,6 +59,13 @@ struct VolumeInfo {
   UsageFigures usage;  // As last measured. `is_current` also covers the snapshots.
   uint64_t snapshot_used_bytes = 0;
   std::vector<ClientInfo> clients;
+  AttachmentId attachment;
+  uint64_t unflattened_bytes = 0;  // The addresses that its flattenings have yet to pass.
+  Labels labels;
+  // These three are unknown for a volume that was created before format version 4.
+  std::optional<WallTime> created_at;
+  uint64_t request_index = 0;
+  std::optional<CloneSource> parent;
 
   uint64_t get_total_used_bytes() const { return usage.used_bytes + snapshot_used_bytes; }
 };
@@ -60,18 +75,21 @@ Task<Status> create_volumes(Context context, std::vector<std::string> names, uin
 // Creates the volume `name` with the size and the contents of `source`.
 Task<Status> clone_volume(Context context, SnapshotName source, std::string name);
 
-// The shard of new volumes: that of the volume `neighbor`, one that is paired with `gateway`, or
-// any.
-struct ShardSelection {
+struct CreationOptions {
+  // The shard is that of the volume `neighbor`, one that is paired with `gateway`, or any.
   std::optional<std::string> neighbor;
   std::optional<std::string> gateway;
+  // These require format version 4.
+  Labels labels;
+  std::optional<uint64_t> clone_size_bytes;  // At least that of the source.
 };
 
-// The same two, in a selected shard.
+// The same two, with options. With an empty `source.snapshot`, the clones have the current contents
+// of the volume, as a snapshot would. That requires format version 4.
 Task<Status> create_volumes_in_shard(Context context, std::vector<std::string> names,
-                                     uint64_t size_bytes, ShardSelection selection);
+                                     uint64_t size_bytes, CreationOptions options);
 Task<Status> clone_volumes_in_shard(Context context, SnapshotName source,
-                                    std::vector<std::string> names, ShardSelection selection);
+                                    std::vector<std::string> names, CreationOptions options);
 
 // Deletes volumes with their snapshots. Clones keep their data. kConflict: a volume is protected,
 // or it or one of its snapshots is attached.
@@ -80,6 +98,10 @@ Task<Status> delete_volumes(Context context, std::vector<std::string> names);
 // A protected volume cannot be deleted, or moved to the trash.
 Task<Status> set_volumes_protected(Context context, std::vector<std::string> names,
                                    bool is_protected);
+
+// Removes the labels `removed_keys`, and then sets `labels`. Requires format version 4.
+Task<Status> set_volume_labels(Context context, std::string name, Labels labels,
+                               std::vector<std::string> removed_keys);
 
 // Fails if `size_bytes` is below the current size.
 Task<Status> resize_volume(Context context, std::string name, uint64_t size_bytes);
@@ -102,6 +124,9 @@ Task<Status> rename_volume_within_schedules(Context context, std::string name,
 // Sorted by name. Only the second includes the names of protocol/trash_name.h.
 Task<Result<std::vector<VolumeInfo>>> list_volumes(Context context);
 Task<Result<std::vector<VolumeInfo>>> list_volumes_with_trash(Context context);
+
+// Keeps the volumes that have the label `selector`, which is KEY or KEY=VALUE.
+void select_by_label(std::vector<VolumeInfo>& volumes, const std::string& selector);
 
 Task<Result<VolumeInfo>> get_volume_info(Context context, std::string name);
 

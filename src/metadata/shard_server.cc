@@ -42,7 +42,8 @@ constexpr std::array kOtherChangeMethods{
     methods::kAttach.id,          methods::kCloseRequests.id,     methods::kCreateVolumes.id,
     methods::kDeleteSnapshots.id, methods::kDeleteSnapshotSet.id, methods::kDeleteVolumes.id,
     methods::kDetach.id,          methods::kFlattenVolumes.id,    methods::kMoveAttachments.id,
-    methods::kSetVolumeLimits.id, methods::kHandOver.id,          methods::kRevokeClient.id};
+    methods::kSetVolumeLimits.id, methods::kHandOver.id,          methods::kRevokeClient.id,
+    methods::kSetLabels.id};
 
 // Returns std::nullopt unless `method_id` is a management change.
 template <typename Request>
@@ -297,6 +298,7 @@ void ShardServer::register_management_methods() {
   route_command(methods::kRenameVolumes, commands::kRenameVolumes);
   route_command(methods::kSetVolumeLimits, commands::kSetVolumeLimits);
   route_command(methods::kProtectVolumes, commands::kProtectVolumes);
+  route_command(methods::kSetLabels, commands::kSetLabels);
   route_query(methods::kListUsage, queries::list_usage);
   route_command(methods::kRecordUsage, commands::kRecordUsage);
   route_method(methods::kListHiddenVersions, &Shard::list_hidden_versions);

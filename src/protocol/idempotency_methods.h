@@ -14,7 +14,8 @@ namespace methods {
 inline constexpr rpc::Method<proto::RecordAttemptRequest, proto::IdempotencyRecord> kRecordAttempt{
     350};
 // Both fail with kUnsupported below format version 3.
-inline constexpr rpc::Method<proto::Empty, proto::RequestIndex> kReserveRequestIndex{351};
+inline constexpr rpc::Method<proto::ReserveRequestIndexRequest, proto::RequestIndex>
+    kReserveRequestIndex{351};
 inline constexpr rpc::Method<proto::CloseRequestsRequest, proto::CloseRequestsResponse>
     kCloseRequests{352};
 

@@ -65,6 +65,7 @@ inline constexpr rpc::Method<proto::ClientRequest, proto::BatchResponse> kHandOv
 inline constexpr rpc::Method<proto::ClientRequest, proto::BatchResponse> kRevokeClient{533};
 inline constexpr rpc::Method<proto::ProtectVolumesRequest, proto::BatchResponse> kProtectVolumes{
     583};
+inline constexpr rpc::Method<proto::SetLabelsRequest, proto::BatchResponse> kSetLabels{584};
 
 }  // namespace methods
 }  // namespace caldera

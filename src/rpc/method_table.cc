@@ -75,6 +75,9 @@ constexpr auto kRules = std::to_array<MethodRule>({
     {352, "CloseRequests"},
     {353, "RemoveNodesWithSources"},
     {370, "RevokeCredentials"},
+    {380, "CreateApiToken"},
+    {381, "RevokeApiToken"},
+    {382, "ListApiTokens"},
     {390, "ActivateClusterFormat"},
     {391, "ActivateShardFormat"},
     {392, "SetVolumeGroup"},
@@ -122,6 +125,7 @@ constexpr auto kRules = std::to_array<MethodRule>({
     {581, "RecordUsage", kWorker},
     {582, "ListHiddenVersions"},
     {583, "ProtectVolumes"},
+    {584, "SetLabels"},
     {590, "WaitForWitnesses"},
 
     {600, "PollJob", kWorker},

@@ -225,7 +225,10 @@ def test_paging_and_schemas(cluster: Cluster) -> None:
         examples[f"{name}Page"] = api.call("GET", f"/v1/{name.lower()}s?limit=20")
         examples[name] = examples[f"{name}Page"]["items"][0]
     api.call("POST", "/v1/volumes/vm-0001/trash")
-    examples |= {"TrashEntry": api.call("GET", "/v1/trash")["items"][0],
+    examples |= {"TokenSecret": api.call("POST", "/v1/tokens", name="token"),
+                 "Token": api.call("GET", "/v1/tokens")["items"][0],
+                 "Job": api.call("GET", "/v1/jobs/rebalance"),
+                 "TrashEntry": api.call("GET", "/v1/trash")["items"][0],
                  "Usage": api.call("GET", "/v1/usage")["items"][0],
                  "Credential": api.call("GET", "/v1/credentials")["items"][0],
                  "UsageTotal": api.call("GET", "/v1/usage/total"),

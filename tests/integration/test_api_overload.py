@@ -33,6 +33,27 @@ def test_abandoned_diff_requests_do_not_block_the_api(start_cluster):
     wait_until(lambda: api.send_request("GET", "/v1/volumes").status == 200, "a slot is free")
 
 
+def test_each_of_500_simultaneous_calls_gets_a_status(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    api = ApiClient(cluster)
+    token = api.call("POST", "/v1/tokens", name="platform")["secret"]
+    with contextlib.ExitStack() as stack:
+        cluster.pause_nodes("metadata-1", "metadata-2")  # All calls stay in progress.
+        stack.callback(cluster.resume_nodes, "metadata-1", "metadata-2")
+        connections = [stack.enter_context(contextlib.closing(api.create_connection()))
+                       for _ in range(500)]
+        for index, connection in enumerate(connections):
+            connection.request("POST", "/v1/volumes",
+                               json.dumps({"name": f"vm-{index}", "size_bytes": MIB}),
+                               {"Authorization": f"Bearer {token}", "Idempotency-Key": str(index)})
+        cluster.resume_nodes("metadata-1", "metadata-2")
+        statuses = [connection.getresponse().status for connection in connections]
+
+    assert set(statuses) <= {204, 503}
+    assert {f"vm-{index}" for index, status in enumerate(statuses) if status == 204} <= {
+        volume["name"] for volume in cluster.run_json("volume", "list")}
+
+
 def test_concurrent_listings_have_bounded_memory(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
     cluster.run("volume", "create", "--size", GIB, *(f"vm-{index}" for index in range(5000)))

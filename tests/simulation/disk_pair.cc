@@ -24,7 +24,7 @@ Task<Status> DiskPair::create_volumes() {
   const management::Context context = context_.cluster.make_context();
   CO_RETURN_IF_ERROR(co_await management::create_volumes(context, {names_[0]}, kBlockSize));
   CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(context.deadline));
-  management::ShardSelection shard;
+  management::CreationOptions shard;
   if (context.cluster.get_format_version() < kFormatVersion2) {
     shard.neighbor = names_[0];
   }

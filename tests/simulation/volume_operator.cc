@@ -72,12 +72,37 @@ Task<Status> VolumeOperator::run_random_operation() {
 
 Task<Result<CellValues>> VolumeOperator::create_clone(std::string name) {
   if (snapshots_.empty()) {
+    if (context_.cluster.make_context().cluster.get_format_version() >= kFormatVersion4) {
+      co_return co_await clone_current_content(std::move(name));
+    }
     CO_RETURN_IF_ERROR(co_await create_snapshot());
   }
   const auto& [snapshot, content] = draw_element(context_.random, snapshots_);
   record_operation("clone", fmt::format("{} {}", snapshot, name));
   CO_RETURN_IF_ERROR(co_await management::clone_volume(context_.cluster.make_context(),
                                                        {name_, snapshot}, std::move(name)));
+  co_return content;
+}
+
+// The clone has the guarantees of a snapshot.
+Task<Result<CellValues>> VolumeOperator::clone_current_content(std::string name) {
+  record_operation("clone", name);
+  const VolumeModel::Time start_time = model_->advance_time();
+  CO_RETURN_IF_ERROR(
+      co_await management::clone_volume(context_.cluster.make_context(), {.volume = name_}, name));
+  const VolumeModel::Interval interval{start_time, model_->advance_time()};
+  CO_ASSIGN_OR_RETURN(const auto attachments,
+                      co_await management::attach_volumes(context_.cluster.make_context(), {name},
+                                                          {draw_gateway()}));
+  CO_ASSIGN_OR_RETURN(nbd::Uri uri, nbd::parse_uri(attachments.front().uri));
+  auto content = co_await read_export(context_.network, std::move(uri), model_->get_cell_count());
+  CO_RETURN_IF_ERROR(co_await management::detach_volumes(context_.cluster.make_context(), {name}));
+  if (!content) {
+    CO_RETURN_IF_ERROR(
+        co_await management::delete_volumes(context_.cluster.make_context(), {name}));
+    co_return content;
+  }
+  CO_RETURN_IF_ERROR(add_context(model_->check_snapshot(*content, interval), name));
   co_return content;
 }
 

@@ -28,7 +28,7 @@ class VolumeOperator {
   // reattaches, takes over, or replaces the client.
   Task<Status> run_random_operation();
 
-  // Creates the volume `name` from a random snapshot, and returns its content.
+  // Creates the volume `name` from a random snapshot or the volume itself, and returns its content.
   Task<Result<CellValues>> create_clone(std::string name);
 
   // Returns once a write has been acknowledged, and a requested flattening is complete.
@@ -44,6 +44,7 @@ class VolumeOperator {
   Task<Status> delete_volume();
 
  private:
+  Task<Result<CellValues>> clone_current_content(std::string name);
   Task<Status> ensure_attachment();
   Task<Status> attach_volume(bool is_forced);
   Task<Status> replace_client();

@@ -1,12 +1,10 @@
 // The commands that create and revoke the clients of volumes and snapshots.
 #include "cli/commands/attachment_commands.h"
 
-#include <unistd.h>
-
-#include <climits>
 #include <set>
 
 #include "cli/cluster_operation.h"
+#include "cli/command_record.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/reports.h"
 #include "cli/hypervisor_settings.h"
@@ -22,6 +20,7 @@ using management::AttachOptions;
 
 constexpr uint32_t kMaxClientNumber = std::numeric_limits<uint32_t>::max();
 constexpr const char* kRevokedClientDescription = "Revoke only the URI of this client";
+constexpr const char* kAttachmentDescription = "Fail unless --client belongs to this attachment ID";
 
 struct Arguments {
   std::vector<std::string> names;
@@ -30,17 +29,9 @@ struct Arguments {
   HypervisorArguments hypervisor;
   std::optional<uint32_t> revoked_client;
   uint32_t new_owner = 0;
+  std::optional<std::string> attachment_id;
   bool is_forced = false;
 };
-
-// Returns an empty string if the name is unknown.
-std::string get_host_name() {
-  std::array<char, HOST_NAME_MAX + 1> buffer{};
-  std::string name = gethostname(buffer.data(), buffer.size() - 1) == 0 ? buffer.data() : "";
-  std::ranges::replace_if(
-      name, [](char character) { return character < ' ' || character > '~'; }, '?');
-  return name;
-}
 
 template <typename Name>
 Result<std::vector<Attachment>> attach_from_this_host(
@@ -116,12 +107,16 @@ Status run_snapshot_attach(const GlobalOptions& options, const Arguments& argume
 }
 
 // Each attachment numbers its clients from 0, so one number means unrelated clients of two volumes.
-Status check_client_has_one_name(const Arguments& arguments) {
+Result<management::ClientReference> get_revoked_client(const Arguments& arguments) {
+  if (arguments.attachment_id && !arguments.revoked_client) {
+    return make_error(ErrorCode::kInvalidArgument, "--attachment requires --client");
+  }
   if (arguments.revoked_client && arguments.names.size() != 1) {
     return make_error(ErrorCode::kInvalidArgument, "--client takes one name, but got the {}",
                       describe_names("name", arguments.names));
   }
-  return {};
+  return management::parse_client_reference(ClientId(arguments.revoked_client.value_or(0)),
+                                            arguments.attachment_id);
 }
 
 std::string format_detach_verb(const Arguments& arguments) {
@@ -130,32 +125,32 @@ std::string format_detach_verb(const Arguments& arguments) {
 }
 
 Status run_volume_detach(const GlobalOptions& options, const Arguments& arguments) {
-  RETURN_IF_ERROR(check_client_has_one_name(arguments));
+  ASSIGN_OR_RETURN(const auto client, get_revoked_client(arguments));
   const auto detach =
       arguments.is_forced ? management::detach_volumes : management::detach_unused_volumes;
   RETURN_IF_ERROR(arguments.revoked_client
                       ? run_operation(options, management::revoke_volume_client,
-                                      arguments.names.front(), ClientId(*arguments.revoked_client),
-                                      arguments.is_forced)
+                                      arguments.names.front(), client, arguments.is_forced)
                       : run_operation(options, detach, arguments.names));
   print_change(options, format_detach_verb(arguments), "volume", arguments.names);
   return {};
 }
 
 Status run_snapshot_detach(const GlobalOptions& options, const Arguments& arguments) {
-  RETURN_IF_ERROR(check_client_has_one_name(arguments));
+  ASSIGN_OR_RETURN(const auto client, get_revoked_client(arguments));
   ASSIGN_OR_RETURN(const auto names, management::parse_snapshot_names(arguments.names));
-  RETURN_IF_ERROR(arguments.revoked_client
-                      ? run_operation(options, management::revoke_snapshot_client, names.front(),
-                                      ClientId(*arguments.revoked_client))
-                      : run_operation(options, management::detach_snapshots, names));
+  RETURN_IF_ERROR(
+      arguments.revoked_client
+          ? run_operation(options, management::revoke_snapshot_client, names.front(), client)
+          : run_operation(options, management::detach_snapshots, names));
   print_change(options, format_detach_verb(arguments), "snapshot", arguments.names);
   return {};
 }
 
 Status run_handover(const GlobalOptions& options, const Arguments& arguments) {
-  RETURN_IF_ERROR(run_operation(options, management::hand_over_volume, arguments.name,
-                                ClientId(arguments.new_owner)));
+  ASSIGN_OR_RETURN(const auto client, management::parse_client_reference(
+                                          ClientId(arguments.new_owner), arguments.attachment_id));
+  RETURN_IF_ERROR(run_operation(options, management::hand_over_volume, arguments.name, client));
   print_change(options, fmt::format("Client {} is the owner of", arguments.new_owner), "volume",
                {arguments.name});
   return {};
@@ -191,6 +186,7 @@ void add_volume_attachment_commands(Command& group) {
       .add_text_list("NAME", arguments.names, "The volumes")
       .add_optional_count("--client", arguments.revoked_client, kRevokedClientDescription, 0,
                           kMaxClientNumber)
+      .add_optional_text("--attachment", arguments.attachment_id, kAttachmentDescription)
       .add_flag("--force", arguments.is_forced,
                 "Also if that fails the I/O of an owner or a writer");
   group
@@ -198,7 +194,8 @@ void add_volume_attachment_commands(Command& group) {
                    arguments)
       .add_text("NAME", arguments.name, "The volume")
       .add_count("--client", arguments.new_owner, "The new owner, as 'volume info' lists it", 0,
-                 kMaxClientNumber, Presence::kRequired);
+                 kMaxClientNumber, Presence::kRequired)
+      .add_optional_text("--attachment", arguments.attachment_id, kAttachmentDescription);
 }
 
 void add_snapshot_attachment_commands(Command& group) {
@@ -214,7 +211,8 @@ void add_snapshot_attachment_commands(Command& group) {
                    arguments)
       .add_text_list("NAME", arguments.names, names_description)
       .add_optional_count("--client", arguments.revoked_client, kRevokedClientDescription, 0,
-                          kMaxClientNumber);
+                          kMaxClientNumber)
+      .add_optional_text("--attachment", arguments.attachment_id, kAttachmentDescription);
 }
 
 }  // namespace caldera::cli

@@ -29,6 +29,8 @@ void add_bench_command(Command& program);
 void add_dev_commands(Command& program);
 void add_run_commands(Command& program);
 void add_credentials_commands(Command& program);
+void add_token_commands(Command& program);
+void add_job_commands(Command& program);
 
 // In the order of --help.
 inline void add_all_commands(Command& program) {
@@ -42,6 +44,7 @@ inline void add_all_commands(Command& program) {
   add_device_commands(program);
   add_health_commands(program);
   add_top_command(program);
+  add_job_commands(program);
   add_node_commands(program);
   add_cluster_commands(program);
   add_metadata_commands(program);
@@ -50,6 +53,7 @@ inline void add_all_commands(Command& program) {
   add_dev_commands(program);
   add_run_commands(program);
   add_credentials_commands(program);
+  add_token_commands(program);
 }
 
 }  // namespace caldera::cli

@@ -96,7 +96,7 @@ Status adopt_authority(const GlobalOptions& options, MappedDevice& device) {
   return {};
 }
 
-// Each attachment numbers its clients from 0, so the number is only meaningful while the URI works.
+// The gateway supplies the volume's current name.
 Status revoke_client(const GlobalOptions& options, const MappedDevice& device) {
   ASSIGN_OR_RETURN(const nbd::Uri uri, nbd::parse_uri(device.uri));
   ASSIGN_OR_RETURN(const ExportName export_name, parse_export_name(uri.export_name));
@@ -105,9 +105,11 @@ Status revoke_client(const GlobalOptions& options, const MappedDevice& device) {
     return {};
   }
   const ClientId client = get_client_number(export_name.client);
-  const Status status = info ? run_operation(options, management::revoke_volume_client,
-                                             get_volume_name(*info), client, /*is_forced=*/true)
-                             : std::unexpected(info.error());
+  const Status status =
+      info ? run_operation(options, management::revoke_volume_client, get_volume_name(*info),
+                           management::ClientReference(client, export_name.attachment),
+                           /*is_forced=*/true)
+           : std::unexpected(info.error());
   if (!status) {
     return make_error(status.error().code,
                       "'{0}' has no device, but its client {1} remains: {2}. Repeat the command, "
@@ -166,7 +168,8 @@ Status run_map(const GlobalOptions& options, const Arguments& arguments) {
   device.uri = attachment.uri;
   const Status status = ensure_and_print_device(options, device);
   if (!status && device.remove_device(/*is_forced=*/true) &&
-      run_operation(options, management::revoke_volume_client, arguments.name, attachment.client,
+      run_operation(options, management::revoke_volume_client, arguments.name,
+                    management::ClientReference(attachment.client, attachment.id),
                     /*is_forced=*/true)) {
     RETURN_IF_ERROR(device.remove_record());
   }

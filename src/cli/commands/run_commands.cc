@@ -2,6 +2,7 @@
 
 #include <ctime>
 
+#include "api/audit_log.h"
 #include "base/format_version.h"
 #include "cli/api_server.h"
 #include "cli/commands/commands.h"
@@ -70,6 +71,13 @@ Task<Status> serve_metadata_until_signal(const rpc::TlsLoop& tls, Disk& disk,
   co_return co_await run_metadata_node(tls.get_runtime(), disk, std::move(options), termination);
 }
 
+Task<Status> record_command(EventLoop& loop, const std::filesystem::path& audit_log_path,
+                            const proto::CommandRecord& command) {
+  return loop.run_blocking_call([audit_log_path, record = api::make_command_audit_record(command)] {
+    return api::append_audit_record(audit_log_path, record);
+  });
+}
+
 template <typename Config,
           Task<Status> (*serve)(const rpc::TlsLoop&, Disk&, decltype(Config::options))>
 Status serve_disk_role(const Config& config) {
@@ -86,6 +94,9 @@ Status serve_disk_role(const Config& config) {
   auto options = config.options;
   if constexpr (std::same_as<Config, StorageConfig>) {
     ASSIGN_OR_RETURN(options.file_id, read_file_id(config.disk.path));
+  } else if (config.audit_log_path) {
+    options.cluster.record_command =
+        std::bind_front(record_command, std::ref(*tls.loop), *config.audit_log_path);
   }
   Status status = tls.loop->run(serve(tls, *disk, std::move(options)));
   if (has_error(status, ErrorCode::kCorrupt) ||
@@ -98,11 +109,13 @@ Status serve_disk_role(const Config& config) {
 }
 
 Status serve_metadata(const MetadataConfig& config) {
+  if (config.audit_log_path) {
+    RETURN_IF_ERROR(ensure_directory(config.audit_log_path->parent_path()));
+  }
   rpc::ServiceThread<ApiServer> api_thread;
   if (config.api) {
     const NodeConfig& node = config.node;
     ASSIGN_OR_RETURN(const auto credentials, rpc::load_credentials(node.access.credentials_path));
-    RETURN_IF_ERROR(ensure_directory(config.api->audit_log_path.parent_path()));
     RETURN_IF_ERROR(
         api_thread.start(credentials, node.source_host, credentials, node.access, *config.api));
   }

@@ -4,6 +4,7 @@
 #include "cli/size.h"
 #include "management/attachments.h"
 #include "management/flatten.h"
+#include "management/object_ids.h"
 #include "management/volumes.h"
 
 namespace caldera::cli {
@@ -22,8 +23,12 @@ struct Arguments {
   std::string source;
   std::string gateway;
   uint64_t size_bytes = 0;
-  management::ShardSelection shard;
+  management::CreationOptions creation;
+  std::vector<std::string> labels;
+  std::vector<std::string> removed_label_keys;
+  std::optional<std::string> label_selector;
   management::LimitChange limits;
+  bool clones_current_contents = false;
   bool may_leave_schedules = false;
   bool is_confirmed = false;
   bool waits_until_flattened = false;
@@ -41,6 +46,11 @@ std::string format_limits(const management::VolumeLimits& limits) {
 
 std::string format_gateway(const VolumeInfo& volume) {
   return volume.gateway.value_or("-") + (volume.is_shared ? " (shared)" : "");
+}
+
+std::string format_parent(const management::CloneSource& source) {
+  return source.snapshot ? management::format_snapshot_name({source.volume, *source.snapshot})
+                         : source.volume;
 }
 
 std::string format_client_state(const ClientInfo& info) {
@@ -73,10 +83,30 @@ Status check_size_has_no_separate_unit(const Arguments& arguments) {
   return {};
 }
 
+Result<Labels> parse_labels(const std::vector<std::string>& texts) {
+  Labels labels;
+  for (const std::string& text : texts) {
+    const size_t separator = text.find('=');
+    if (separator == std::string::npos) {
+      return make_error(ErrorCode::kInvalidArgument, "invalid label {:?}: expected KEY=VALUE",
+                        text);
+    }
+    labels[text.substr(0, separator)] = text.substr(separator + 1);
+  }
+  return labels;
+}
+
+Result<management::CreationOptions> get_creation_options(const Arguments& arguments) {
+  management::CreationOptions creation = arguments.creation;
+  ASSIGN_OR_RETURN(creation.labels, parse_labels(arguments.labels));
+  return creation;
+}
+
 Status run_create(const GlobalOptions& options, const Arguments& arguments) {
   RETURN_IF_ERROR(check_size_has_no_separate_unit(arguments));
+  ASSIGN_OR_RETURN(const auto creation, get_creation_options(arguments));
   RETURN_IF_ERROR(run_operation(options, management::create_volumes_in_shard, arguments.names,
-                                arguments.size_bytes, arguments.shard));
+                                arguments.size_bytes, creation));
   print_change(options, "Created", "volume", arguments.names);
   return {};
 }
@@ -88,8 +118,11 @@ Status run_move(const GlobalOptions& options, const Arguments& arguments) {
   return {};
 }
 
-Status run_list(const GlobalOptions& options) {
-  ASSIGN_OR_RETURN(const auto volumes, run_operation(options, management::list_volumes));
+Status run_list(const GlobalOptions& options, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(auto volumes, run_operation(options, management::list_volumes));
+  if (arguments.label_selector) {
+    management::select_by_label(volumes, *arguments.label_selector);
+  }
   print_list(options, volumes, {"NAME", "SIZE", "GATEWAY", "SNAPSHOTS", "STORED"}, make_volume_row,
              make_volume_json);
   return {};
@@ -105,6 +138,8 @@ Status run_info(const GlobalOptions& options, const Arguments& arguments) {
   std::vector<TableRow> rows = {
       {"Name:", volume.name},
       {"ID:", volume.id},
+      {"Created:", volume.created_at.transform(management::format_time).value_or("-")},
+      {"Parent:", volume.parent.transform(format_parent).value_or("-")},
       {"Size:", fmt::format("{} ({} bytes)", format_size(volume.size_bytes), volume.size_bytes)},
       {"Gateway:", format_gateway(volume)},
       {"Holder:", volume.holder.value_or("-")},
@@ -119,6 +154,12 @@ Status run_info(const GlobalOptions& options, const Arguments& arguments) {
       {"Usage is current:", volume.usage.is_current ? "yes" : "no"},
       {"Protected:", volume.is_protected ? "yes" : "no"},
       {"Limits:", format_limits(volume.limits)}};
+  for (const auto& [key, value] : volume.labels) {
+    rows.push_back({"Label:", fmt::format("{}={}", key, value)});
+  }
+  if (volume.attachment != AttachmentId()) {
+    rows.push_back({"Attachment:", management::format_attachment_id(volume.attachment)});
+  }
   const auto owner = std::ranges::find_if(volume.clients, &ClientInfo::is_owner);
   rows.push_back({"Owner:", owner == volume.clients.end()
                                 ? "-"
@@ -145,10 +186,22 @@ Status run_limit(const GlobalOptions& options, const Arguments& arguments) {
 }
 
 Status run_clone(const GlobalOptions& options, const Arguments& arguments) {
-  ASSIGN_OR_RETURN(const auto source, management::parse_snapshot_name(arguments.source));
+  management::SnapshotName source{.volume = arguments.source};
+  if (!arguments.clones_current_contents) {
+    ASSIGN_OR_RETURN(source, management::parse_snapshot_name(arguments.source));
+  }
+  ASSIGN_OR_RETURN(const auto creation, get_creation_options(arguments));
   RETURN_IF_ERROR(run_operation(options, management::clone_volumes_in_shard, source,
-                                arguments.names, arguments.shard));
+                                arguments.names, creation));
   print_change(options, "Created", "volume", arguments.names);
+  return {};
+}
+
+Status run_label(const GlobalOptions& options, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const Labels labels, parse_labels(arguments.labels));
+  RETURN_IF_ERROR(run_operation(options, management::set_volume_labels, arguments.name, labels,
+                                arguments.removed_label_keys));
+  print_change(options, "Set the labels of", "volume", {arguments.name});
   return {};
 }
 
@@ -196,19 +249,22 @@ void add_volume_commands(Command& program) {
   Arguments& arguments = group.make_arguments<Arguments>();
   const std::string neighbor_description = "Use the shard of this volume, for atomic snapshots";
   const std::string pairing_description = "Use a shard that is paired with this gateway";
+  const std::string label_description = "A label, as KEY=VALUE. It may be repeated";
 
   group.add_command("create", "Create empty volumes, which use no space", run_create, arguments)
       .add_text_list("NAME", arguments.names, "The new volumes")
       .add_size("--size", arguments.size_bytes, "The size of each, such as 512M, 10G or 1.5T",
                 Presence::kRequired, management::kVolumeSizeAlignment)
-      .add_optional_text("--for-gateway", arguments.shard.gateway, pairing_description)
-      .add_optional_text("--shard-of", arguments.shard.neighbor, neighbor_description);
+      .add_optional_text("--for-gateway", arguments.creation.gateway, pairing_description)
+      .add_optional_text("--shard-of", arguments.creation.neighbor, neighbor_description)
+      .add_repeated_text("--label", arguments.labels, label_description);
   add_volume_attachment_commands(group);
   add_volume_device_commands(group);
   group.add_command("move", "Move volumes within their gateway group", run_move, arguments)
       .add_text_list("NAME", arguments.names, "The volumes")
       .add_text("--gateway", arguments.gateway, "The member that is to serve them");
-  group.add_command("list", "List all volumes", run_list);
+  group.add_command("list", "List all volumes", run_list, arguments)
+      .add_optional_text("--label", arguments.label_selector, "Only those with KEY, or KEY=VALUE");
   group.add_command("info", "Describe a volume", run_info, arguments)
       .add_text("NAME", arguments.name, "The volume");
   group.add_command("resize", "Grow a volume", run_resize, arguments)
@@ -224,11 +280,20 @@ void add_volume_commands(Command& program) {
       .add_optional_count("--burst-seconds", arguments.limits.burst_seconds,
                           "For how long an idle volume accumulates credit", 1,
                           management::kMaxBurstSeconds);
-  group.add_command("clone", "Create volumes from a snapshot", run_clone, arguments)
+  group.add_command("label", "Set and remove the labels of a volume", run_label, arguments)
+      .add_text("NAME", arguments.name, "The volume")
+      .add_text_list("LABEL", arguments.labels, "The labels to set, as KEY=VALUE",
+                     Presence::kOptional)
+      .add_repeated_text("--remove", arguments.removed_label_keys, "The key of a label to remove");
+  group.add_command("clone", "Create volumes from a snapshot or a volume", run_clone, arguments)
       .add_text("SOURCE", arguments.source, "The snapshot, as VOLUME@SNAPSHOT")
       .add_text_list("NAME", arguments.names, "The new volumes")
-      .add_optional_text("--for-gateway", arguments.shard.gateway, pairing_description)
-      .add_optional_text("--shard-of", arguments.shard.neighbor, neighbor_description);
+      .add_flag("--current", arguments.clones_current_contents,
+                "SOURCE is a volume: clone its current contents")
+      .add_optional_size("--size", arguments.creation.clone_size_bytes, "At least the source's")
+      .add_optional_text("--for-gateway", arguments.creation.gateway, pairing_description)
+      .add_optional_text("--shard-of", arguments.creation.neighbor, neighbor_description)
+      .add_repeated_text("--label", arguments.labels, label_description);
   group.add_command("flatten", "Copy the data that volumes inherit", run_flatten, arguments)
       .add_text_list("NAME", arguments.names, "The volumes, which may be attached")
       .add_flag("--wait", arguments.waits_until_flattened, "Return when the copy is complete");

@@ -183,6 +183,9 @@ MetadataConfig read_metadata_config(TomlReader& reader) {
   if (reader.contains("api_address")) {
     config.api = read_api_config(reader);
   }
+  if (reader.contains("api_audit_log")) {
+    config.audit_log_path = reader.get_path("api_audit_log");
+  }
   return config;
 }
 

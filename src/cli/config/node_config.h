@@ -56,6 +56,7 @@ struct MetadataConfig {
   DiskConfig disk;
   MetadataOptions options;
   std::optional<ApiConfig> api;
+  std::optional<std::filesystem::path> audit_log_path;  // Also without `api`.
 };
 
 struct GatewayConfig {

@@ -1,9 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 #include "base/format_version.h"
+#include "base/result.h"
+#include "protocol/idempotency.pb.h"
 #include "runtime/clock.h"
+#include "runtime/task.h"
 
 namespace caldera {
 
@@ -51,6 +55,9 @@ struct ClusterOptions {
 
   // New volumes go to one shard until it has this many more than the emptiest shard.
   uint32_t max_shard_imbalance = 256;
+
+  // Durably appends to the audit log. Empty if the node has none.
+  std::function<Task<Status>(const proto::CommandRecord&)> record_command;
 };
 
 }  // namespace caldera

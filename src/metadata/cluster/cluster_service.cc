@@ -13,8 +13,10 @@
 #include "metadata/cluster/registry_capacity.h"
 #include "metadata/cluster/schedule_executor.h"
 #include "metadata/cluster/service_role.h"
+#include "metadata/cluster/token_requests.h"
 #include "metadata/cluster/trash.h"
 #include "metadata/recovery/recovery_methods.h"
+#include "protocol/api_token_methods.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/cluster_methods.h"
 #include "protocol/idempotency_methods.h"
@@ -187,6 +189,9 @@ ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
   add_handler(methods::kFindVolumes, &ClusterService::find_volumes);
   add_handler(methods::kChangeVolumes, &ClusterService::change_volumes);
   add_handler(methods::kReserveRequestIndex, &ClusterService::reserve_request_index);
+  add_handler(methods::kCreateApiToken, &ClusterService::create_api_token);
+  add_handler(methods::kRevokeApiToken, &ClusterService::revoke_api_token);
+  add_handler(methods::kListApiTokens, &ClusterService::list_api_tokens);
   add_handler(methods::kRecordAttempt, &ClusterService::record_attempt);
   add_handler(methods::kActivateClusterFormat, &ClusterService::activate_format);
 
@@ -581,7 +586,11 @@ Task<Result<proto::Empty>> ClusterService::remove_nodes(proto::RemoveNodesReques
 }
 
 // The command makes the index higher than that of every request that has been sent.
-Task<Result<proto::RequestIndex>> ClusterService::reserve_request_index(proto::Empty /*request*/) {
+Task<Result<proto::RequestIndex>> ClusterService::reserve_request_index(
+    proto::ReserveRequestIndexRequest request) {
+  if (request.has_command() && context_.options.record_command) {
+    CO_RETURN_IF_ERROR(co_await context_.options.record_command(request.command()));
+  }
   if (context_.get_state().format_version < kFormatVersion3) {
     CO_RETURN_IF_ERROR(co_await confirm_leadership());
     CO_RETURN_IF_ERROR(require_format_version(context_.get_state().format_version, kFormatVersion3,
@@ -605,6 +614,28 @@ Task<Result<proto::IdempotencyRecord>> ClusterService::record_attempt(
     co_return make_error(ErrorCode::kBusy, "idempotency key {:?} was evicted", request.key());
   }
   co_return *record;
+}
+
+Task<Result<proto::Empty>> ClusterService::create_api_token(proto::CreateApiTokenRequest request) {
+  CO_RETURN_IF_ERROR(co_await confirm_leadership());
+  CO_ASSIGN_OR_RETURN(Command command, co_await make_token_command(context_, std::move(request)));
+  co_return co_await propose_command(std::move(command));
+}
+
+Task<Result<proto::Empty>> ClusterService::revoke_api_token(proto::RevokeApiTokenRequest request) {
+  CO_RETURN_IF_ERROR(co_await confirm_leadership());
+  CO_RETURN_IF_ERROR(
+      require_format_version(context_.get_state().format_version, kFormatVersion4, "a token"));
+  Command command;
+  command.set_request_id(request.request_id());
+  *command.mutable_revoke_api_token() = std::move(request);
+  co_return co_await propose_command(std::move(command));
+}
+
+Task<Result<proto::ApiTokenList>> ClusterService::list_api_tokens(
+    proto::ListApiTokensRequest request) {
+  CO_RETURN_IF_ERROR(co_await confirm_leadership());
+  co_return co_await list_unexpired_tokens(context_, std::move(request));
 }
 
 Task<Result<proto::Empty>> ClusterService::set_schedule(proto::SnapshotSchedule::Settings request) {
@@ -659,6 +690,10 @@ Task<Result<proto::Empty>> ClusterService::change_volumes(proto::ChangeVolumesRe
   }
   if (request.has_rename() && request.rename().new_name().empty()) {
     co_return make_error(ErrorCode::kInvalidArgument, "the new name of the volume is empty");
+  }
+  if (is_creation(request) && context_.get_state().format_version >= kFormatVersion4) {
+    request.mutable_attributes()->set_created_at_ms(get_wall_time().time_since_epoch() / 1ms);
+    request.mutable_attributes()->set_request_index(get_request_index(request.request_id()));
   }
   const std::string request_id = request.request_id();
   const Instant deadline = get_time() + kOperationWaitTimeout;

@@ -69,7 +69,11 @@ class ClusterService {
   Task<Result<proto::Empty>> set_maintenance(proto::SetMaintenanceRequest request);
   template <bool kIgnoresSources>
   Task<Result<proto::Empty>> remove_nodes(proto::RemoveNodesRequest request);
-  Task<Result<proto::RequestIndex>> reserve_request_index(proto::Empty request);
+  Task<Result<proto::RequestIndex>> reserve_request_index(
+      proto::ReserveRequestIndexRequest request);
+  Task<Result<proto::Empty>> create_api_token(proto::CreateApiTokenRequest request);
+  Task<Result<proto::Empty>> revoke_api_token(proto::RevokeApiTokenRequest request);
+  Task<Result<proto::ApiTokenList>> list_api_tokens(proto::ListApiTokensRequest request);
   Task<Result<proto::IdempotencyRecord>> record_attempt(proto::RecordAttemptRequest request);
   Task<Result<proto::Empty>> set_schedule(proto::SnapshotSchedule::Settings request);
   Task<Result<proto::ScheduleList>> list_schedules(proto::Empty request);

@@ -109,6 +109,10 @@ Status ClusterState::dispatch_command(uint64_t index, const Command& command) {
       return {};
     case Command::kRevokeCredentials:
       return revoke_credentials(*this, rpc::decode_revocations(command.revoke_credentials()));
+    case Command::kCreateApiToken:
+      return api_tokens.create_token(command.create_api_token().token());
+    case Command::kRevokeApiToken:
+      return api_tokens.revoke_token(command.revoke_api_token());
     case Command::kSetGroupLayouts:
       return set_group_layouts(*this, command.set_group_layouts());
     case Command::kChangeHistory:

@@ -7,6 +7,7 @@
 #include "metadata/cluster/idempotency_table.h"
 #include "metadata/cluster/node_registry.h"
 #include "metadata/cluster/schedule_table.h"
+#include "metadata/cluster/token_table.h"
 #include "metadata/cluster/volume_directory.h"
 #include "metadata/recovery/history.h"
 #include "runtime/identity.h"
@@ -28,6 +29,7 @@ struct ClusterState {
   VolumeDirectory directory;
   IdempotencyTable idempotency_keys;
   Revocations revocations;
+  TokenTable api_tokens;
 
   bool is_bootstrapped() const { return !cluster_uuid.empty(); }
 

@@ -63,6 +63,9 @@ class ClusterCheckpoint final : public raft::Checkpoint {
     if (state_->format_version >= kFormatVersion2) {
       *header.mutable_revocations() = rpc::encode_revocations(state_->revocations);
     }
+    for (const auto& [name, token] : state_->api_tokens.get_tokens()) {
+      *header.add_api_tokens() = token;
+    }
     header.set_generation(state_->generation);
     header.set_last_skipped_host(state_->nodes.get_last_skipped_host().value);
     state_->directory.save_header(header);
@@ -163,6 +166,9 @@ class ClusterStateMachine::Restorer final : public raft::CheckpointRestorer {
       state_->history.include_until(UINT64_MAX);  // The next command lowers it.
     }
     state_->revocations = rpc::decode_revocations(header.revocations());
+    for (const proto::ApiToken& token : header.api_tokens()) {
+      state_->api_tokens.restore_token(token);
+    }
     state_->generation = header.generation();
     state_->nodes.restore_last_skipped_host(HostId(header.last_skipped_host()));
     state_->cluster_group = header.cluster_group();

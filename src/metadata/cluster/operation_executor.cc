@@ -40,6 +40,26 @@ class OperationStep {
  private:
   uint64_t get_volume(int index) const { return operation_.locations(index).volume(); }
 
+  Status check_clone_size(uint64_t source_size_bytes) const {
+    const uint64_t size_bytes = request_.clone().size_bytes();
+    if (size_bytes != 0 && size_bytes < source_size_bytes) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "size_bytes={} is below the {} bytes of the source", size_bytes,
+                        source_size_bytes);
+    }
+    return {};
+  }
+
+  proto::VolumeAttributes make_attributes() const {
+    proto::VolumeAttributes attributes = request_.attributes();
+    if (request_.has_clone()) {
+      attributes.mutable_source()->set_volume(operation_.source().volume());
+      attributes.mutable_source()->set_volume_name(request_.clone().volume());
+      attributes.mutable_source()->set_snapshot(request_.clone().snapshot());
+    }
+    return attributes;
+  }
+
   Task<Status> run_creation() {
     proto::PinSnapshotsResponse pins;
     if (request_.has_clone()) {
@@ -47,6 +67,9 @@ class OperationStep {
       for (const auto& pin : pins.pins()) {
         if (pin.status().error_code() != 0) {
           co_return co_await abort_operation(context_, operation_, pin.status());
+        }
+        if (const Status status = check_clone_size(pin.size_bytes()); !status) {
+          co_return co_await abort_operation(context_, operation_, to_item_status(status));
         }
       }
     }
@@ -70,19 +93,25 @@ class OperationStep {
   }
 
   Task<Result<Refusals>> create_volumes(const proto::PinSnapshotsResponse& pins) {
-    return call_shards(context_.cluster, operation_, methods::kCreateVolumes, {},
-                       [this, &pins](proto::CreateVolumesRequest& request, int index) {
-                         auto& item = *request.add_items();
-                         item.set_volume(get_volume(index));
-                         item.set_name(request_.names(index));
-                         if (request_.has_clone()) {
-                           item.set_size_bytes(pins.pins(index).size_bytes());
-                           *item.mutable_parent() = pins.pins(index).reference();
-                           item.set_parent_chain_depth(pins.pins(index).chain_depth());
-                         } else {
-                           item.set_size_bytes(request_.create().size_bytes());
-                         }
-                       });
+    return call_shards(
+        context_.cluster, operation_, methods::kCreateVolumes, {},
+        [this, &pins](proto::CreateVolumesRequest& request, int index) {
+          auto& item = *request.add_items();
+          item.set_volume(get_volume(index));
+          item.set_name(request_.names(index));
+          if (request_.has_attributes()) {
+            *item.mutable_attributes() = make_attributes();
+          }
+          if (request_.has_clone()) {
+            item.set_size_bytes(
+                std::max(pins.pins(index).size_bytes(), request_.clone().size_bytes()));
+            item.set_is_larger_than_parent(item.size_bytes() > pins.pins(index).size_bytes());
+            *item.mutable_parent() = pins.pins(index).reference();
+            item.set_parent_chain_depth(pins.pins(index).chain_depth());
+          } else {
+            item.set_size_bytes(request_.create().size_bytes());
+          }
+        });
   }
 
   Task<Status> undo_creation() {

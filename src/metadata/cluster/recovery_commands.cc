@@ -46,6 +46,7 @@ Status begin_recovery(ClusterState& state, const proto::BeginRecoveryRequest& re
     state.nodes.skip_host_ids(kHostIdsPerGeneration * (generation - state.generation));
     state.directory.start_generation(VolumeId(get_first_identifier(generation)));
     state.history.start_generation(generation);
+    state.api_tokens = {};  // The lost changes may have revoked any of them.
   } else {
     state.history.apply_change(
         make_phase_change(state.history.get_phase(), proto::RECOVERY_PHASE_RECONCILING));

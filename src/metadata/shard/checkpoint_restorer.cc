@@ -157,6 +157,9 @@ void restore_volume(ShardState& state, const records::VolumeRecord& record) {
                                               .map = MapId(record.map()),
                                               .attachment = AttachmentId(record.attachment())});
   volume.is_protected = record.is_protected();
+  if (record.has_attributes()) {
+    volume.attributes = std::make_shared<proto::VolumeAttributes>(record.attributes());
+  }
   if (record.has_limits()) {
     volume.limits = record.limits();
   }

@@ -133,6 +133,9 @@ CheckpointRecord make_record(VolumeId id, const VolumeState& volume) {
   output.set_map(volume.map.value);
   output.set_attachment(volume.attachment.value);
   output.set_is_protected(volume.is_protected);
+  if (volume.attributes) {
+    *output.mutable_attributes() = *volume.attributes;
+  }
   if (volume.limits) {
     *output.mutable_limits() = *volume.limits;
   }

@@ -20,8 +20,13 @@ Result<AttachmentState*> get_held_attachment(ShardState& state, const auto& requ
 }
 
 Result<AttachmentId*> find_client_attachment(ShardState& state, const proto::Target& target,
-                                             ClientId client) {
+                                             const proto::ClientRequest& request) {
+  const ClientId client(request.client());
   ASSIGN_OR_RETURN(AttachmentId* const field, get_attachment_field(state, target));
+  if (request.attachment() != 0 && request.attachment() != field->value) {
+    return make_error(ErrorCode::kNotFound, "the attachment of client {} of '{}' has ended", client,
+                      state.format_target(from_proto(target)));
+  }
   const AttachmentState* const attachment = state.attachments.find(*field);
   if (attachment == nullptr || !attachment->clients.listed.contains(client)) {
     return make_error(ErrorCode::kNotFound, "'{}' has no client {}",
@@ -46,8 +51,10 @@ void replace_ownership(ShardState& state, AttachmentId id, Ownership ownership) 
   }
 }
 
-Status hand_over_target(ShardState& state, const proto::Target& target, ClientId client) {
-  ASSIGN_OR_RETURN(const AttachmentId* const id, find_client_attachment(state, target, client));
+Status hand_over_target(ShardState& state, const proto::Target& target,
+                        const proto::ClientRequest& request) {
+  const ClientId client(request.client());
+  ASSIGN_OR_RETURN(const AttachmentId* const id, find_client_attachment(state, target, request));
   const AttachmentState& attachment = state.attachments.get(*id);
   const std::string name = state.format_target(attachment.target);
   if (!attachment.is_exclusive()) {
@@ -68,11 +75,12 @@ Status hand_over_target(ShardState& state, const proto::Target& target, ClientId
   return {};
 }
 
-Status revoke_target_client(ShardState& state, const proto::Target& target, ClientId client,
-                            bool is_forced) {
-  ASSIGN_OR_RETURN(AttachmentId* const id, find_client_attachment(state, target, client));
+Status revoke_target_client(ShardState& state, const proto::Target& target,
+                            const proto::ClientRequest& request) {
+  const ClientId client(request.client());
+  ASSIGN_OR_RETURN(AttachmentId* const id, find_client_attachment(state, target, request));
   AttachmentState& attachment = state.attachments.get_mutable(*id);
-  if (!is_forced && attachment.find_active_owner() == client) {
+  if (!request.force() && attachment.find_active_owner() == client) {
     return check_no_active_owner(state, attachment);
   }
   Ownership ownership = attachment.get_ownership();
@@ -140,13 +148,13 @@ Result<proto::Empty> claim_attachment(ShardState& state,
 
 Result<proto::BatchResponse> hand_over(ShardState& state, const proto::ClientRequest& request) {
   return apply_batch(state, request.targets(), [&](ShardState& modified, const auto& target) {
-    return hand_over_target(modified, target, ClientId(request.client()));
+    return hand_over_target(modified, target, request);
   });
 }
 
 Result<proto::BatchResponse> revoke_client(ShardState& state, const proto::ClientRequest& request) {
   return apply_batch(state, request.targets(), [&](ShardState& modified, const auto& target) {
-    return revoke_target_client(modified, target, ClientId(request.client()), request.force());
+    return revoke_target_client(modified, target, request);
   });
 }
 

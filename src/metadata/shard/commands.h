@@ -120,6 +120,7 @@ Result<proto::BatchResponse> rename_volumes(ShardState& state,
                                             const proto::RenameVolumesRequest& request);
 Result<proto::BatchResponse> protect_volumes(ShardState& state,
                                              const proto::ProtectVolumesRequest& request);
+Result<proto::BatchResponse> set_labels(ShardState& state, const proto::SetLabelsRequest& request);
 Result<proto::Empty> record_usage(ShardState& state, const proto::RecordUsageRequest& request);
 Result<proto::Empty> resize_ranges(ShardState& state,
                                    const proto::shard_log::ResizeRanges& request);
@@ -203,6 +204,7 @@ inline constexpr Command kRecordUsage{80, record_usage, kFormatVersion2};
 inline constexpr Command kFlattenMaps{81, flatten_maps, kFormatVersion2};
 inline constexpr Command kProtectVolumes{82, protect_volumes, kFormatVersion2};
 inline constexpr Command kResizeRanges{83, resize_ranges, kFormatVersion2};
+inline constexpr Command kSetLabels{84, set_labels, kFormatVersion4};
 
 // clang-format off
 inline constexpr std::tuple kAllCommands{
@@ -251,6 +253,7 @@ inline constexpr std::tuple kAllCommands{
     kRevokeClient,
     kRollbackVolumes,
     kSetClients,
+    kSetLabels,
     kSetVolumeLimits,
     kSeverParents,
     kStartGeneration,

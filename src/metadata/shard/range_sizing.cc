@@ -91,8 +91,9 @@ Task<uint64_t> choose_initial_range_block_count(const ShardState& state, Cluster
   // The volumes of a request come from one command, and so have one size and one parent.
   const proto::CreateVolumesRequest::Item& item = request.items(0);
   co_return clamp_range_block_count(
-      item.has_parent() ? co_await load_range_block_count(state, cluster, from_proto(item.parent()))
-                        : divide_round_up(item.size_bytes(), kBlockSize),
+      item.has_parent() && !item.is_larger_than_parent()
+          ? co_await load_range_block_count(state, cluster, from_proto(item.parent()))
+          : divide_round_up(item.size_bytes(), kBlockSize),
       options);
 }
 

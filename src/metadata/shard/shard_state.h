@@ -31,7 +31,8 @@ struct VolumeState {
   AttachmentId attachment;  // 0 if detached.
   SnapshotList snapshots;
   std::optional<proto::VolumeLimits> limits;
-  bool is_protected = false;  // From deletion.
+  bool is_protected = false;                                  // From deletion.
+  std::shared_ptr<const proto::VolumeAttributes> attributes;  // May be null.
   // The newest attempt of a snapshot in several shards, and its snapshot until it is resolved.
   uint64_t snapshot_attempt = 0;
   std::shared_ptr<const SnapshotState> prepared_snapshot;

@@ -91,6 +91,16 @@ proto::CreateSnapshotSetResponse describe_run(const ShardState& state,
   return response;
 }
 
+Result<PinState> make_pin(const ShardState& state, const proto::Target& source) {
+  if (source.snapshot().empty()) {
+    ASSIGN_OR_RETURN(const VolumeState* const volume, state.get_volume(VolumeId(source.volume())));
+    RETURN_IF_ERROR(check_snapshot_count(state, *volume));
+    return PinState{volume->map, state.maps.get(volume->map).version, volume->size_bytes};
+  }
+  ASSIGN_OR_RETURN(const SnapshotState* const snapshot, state.get_snapshot(source));
+  return PinState{snapshot->map, snapshot->version, snapshot->size_bytes};
+}
+
 Result<const PinState*> pin_snapshot(ShardState& state,
                                      const proto::PinSnapshotsRequest::Item& item) {
   const VolumeId clone(item.clone());
@@ -101,9 +111,9 @@ Result<const PinState*> pin_snapshot(ShardState& state,
       state.pin_tombstones.contains(clone)) {
     return make_error(ErrorCode::kConflict, "the pin for clone {} was released or aborted", clone);
   }
-  ASSIGN_OR_RETURN(const SnapshotState* const snapshot, state.get_snapshot(item.snapshot()));
-  retain_parent_version(state, snapshot->map, snapshot->version);
-  return &state.pins.insert(clone, {snapshot->map, snapshot->version, snapshot->size_bytes});
+  ASSIGN_OR_RETURN(const PinState pin, make_pin(state, item.snapshot()));
+  retain_parent_version(state, pin.map, pin.version);
+  return &state.pins.insert(clone, pin);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "metadata/shard/commands.h"
 #include "metadata/shard/map_usage.h"
 #include "metadata/shard/mutations.h"
+#include "protocol/labels.h"
 #include "protocol/trash_name.h"
 
 namespace caldera::commands {
@@ -63,7 +64,28 @@ Status create_volume(ShardState& state, const proto::CreateVolumesRequest::Item&
     set_parent(map, from_proto(item.parent()), item.parent_chain_depth());
     map.pin_owner = id;
   }
-  state.volumes.insert(id, {.name = item.name(), .size_bytes = item.size_bytes(), .map = map.id});
+  VolumeState& volume = state.volumes.insert(
+      id, {.name = item.name(), .size_bytes = item.size_bytes(), .map = map.id});
+  if (item.has_attributes()) {
+    volume.attributes = std::make_shared<proto::VolumeAttributes>(item.attributes());
+  }
+  return {};
+}
+
+Status set_volume_labels(ShardState& state, VolumeId id, const proto::SetLabelsRequest& request) {
+  ASSIGN_OR_RETURN(const VolumeState* const volume, state.get_volume(id));
+  proto::VolumeAttributes attributes =
+      volume->attributes ? *volume->attributes : proto::VolumeAttributes();
+  Labels old_labels = decode_labels(attributes.labels());
+  for (const std::string& key : request.removed_keys()) {
+    old_labels.erase(key);
+  }
+  Labels labels = decode_labels(request.labels());
+  labels.merge(old_labels);
+  RETURN_IF_ERROR(validate_labels(labels));
+  *attributes.mutable_labels() = encode_labels(labels);
+  state.volumes.get_mutable(id).attributes =
+      std::make_shared<proto::VolumeAttributes>(std::move(attributes));
   return {};
 }
 
@@ -221,6 +243,12 @@ Result<proto::BatchResponse> protect_volumes(ShardState& state,
                        modified.volumes.get_mutable(id).is_protected = request.is_protected();
                        return {};
                      });
+}
+
+Result<proto::BatchResponse> set_labels(ShardState& state, const proto::SetLabelsRequest& request) {
+  return apply_batch(state, request.targets(), [&](ShardState& modified, const auto& target) {
+    return set_volume_labels(modified, VolumeId(target.volume()), request);
+  });
 }
 
 Result<proto::Empty> record_usage(ShardState& state, const proto::RecordUsageRequest& request) {

@@ -25,6 +25,20 @@ void describe_clients(const AttachmentState& attachment,
   }
 }
 
+void describe_flattening(const ShardState& state, const VolumeState& volume,
+                         proto::VolumeInfo& info) {
+  for (const MapId id : state.list_inheriting_maps(volume)) {
+    if (const MapState& map = state.maps.get(id); map.flattening) {
+      const uint64_t next_block = map.flattening->next_range_index * map.range_block_count +
+                                  map.flattening->next_block_offset;
+      info.set_is_flattening(true);
+      info.set_unflattened_bytes(info.unflattened_bytes() +
+                                 (map.block_count - std::min(next_block, map.block_count)) *
+                                     kBlockSize);
+    }
+  }
+}
+
 proto::VolumeInfo describe_volume(const ShardState& state, VolumeId id, const VolumeState& volume) {
   proto::VolumeInfo info;
   info.set_volume(id.value);
@@ -43,9 +57,11 @@ proto::VolumeInfo describe_volume(const ShardState& state, VolumeId id, const Vo
   describe_volume_usage(state, volume, info);
   info.set_map(volume.map.value);
   info.set_chain_depth(state.maps.get(volume.map).chain_depth);
-  info.set_is_flattening(std::ranges::any_of(state.list_inheriting_maps(volume), [&](MapId map) {
-    return state.maps.get(map).flattening.has_value();
-  }));
+  describe_flattening(state, volume, info);
+  info.set_attachment(volume.attachment.value);
+  if (volume.attributes) {
+    *info.mutable_attributes() = *volume.attributes;
+  }
   if (volume.limits) {
     *info.mutable_limits() = *volume.limits;
   }
@@ -63,6 +79,7 @@ proto::SnapshotInfo describe_snapshot(const ShardState& state, VolumeId volume,
   info.set_name(snapshot.name);
   info.set_created_at_ms(snapshot.created_at_ms);
   info.set_request_index(snapshot.request_index);
+  info.set_attachment(snapshot.attachment.value);
   info.set_size_bytes(snapshot.size_bytes);
   if (const AttachmentState* const attachment = state.attachments.find(snapshot.attachment)) {
     info.set_gateway(attachment->gateway);

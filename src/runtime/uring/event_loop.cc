@@ -10,6 +10,7 @@
 #include <random>
 #include <vector>
 
+#include "runtime/uring/blocking_call.h"
 #include "runtime/uring/direct_disk.h"
 #include "runtime/uring/ring.h"
 #include "runtime/uring/socket_network.h"
@@ -152,6 +153,10 @@ void EventLoop::post(std::move_only_function<void()> function) {
     lock.unlock();  // The loop's thread would otherwise wake only to block on the mutex.
     ::eventfd_write(posted->event.get_value(), 1);
   }
+}
+
+Task<Status> EventLoop::run_blocking_call(std::move_only_function<Status()> function) {
+  return uring::run_blocking_call<void>(*state_->ring, std::move(function));
 }
 
 Task<> EventLoop::wait_for_termination_signal() {

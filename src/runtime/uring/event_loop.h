@@ -51,6 +51,10 @@ class EventLoop {
   // run when the loop is destroyed are discarded.
   void post(std::move_only_function<void()> function);
 
+  // Runs `function` on a new thread, for rare calls that have no asynchronous form. It continues if
+  // the Task is cancelled, so it must own all that it uses.
+  Task<Status> run_blocking_call(std::move_only_function<Status()> function);
+
   // Resumes once the process has received SIGTERM or SIGINT. From the start of the first call,
   // these signals no longer terminate the process. Any number of loops may wait.
   Task<> wait_for_termination_signal();

@@ -38,6 +38,21 @@ TEST_F(ClientsTest, ClientCommandsNeedFormatVersion4) {
   EXPECT_TRUE(run(get_volume_info, "vm").value().gateway);
 }
 
+TEST_F(ClientsTest, ReferenceToAnEarlierAttachmentChangesNothing) {
+  start_cluster();
+  ASSERT_THAT(run(create_volumes, {"vm"}, kMiB), is_success());
+  const Attachment old_attachment = run(attach_volumes, {"vm"}, {}).value().front();
+  const Attachment attachment = run(attach_volumes, {"vm"}, {.is_forced = true}).value().front();
+  ASSERT_EQ(old_attachment.client, attachment.client);
+
+  const ClientReference old_client(old_attachment.client, old_attachment.id);
+  EXPECT_THAT(run(hand_over_volume, "vm", old_client), is_error(ErrorCode::kNotFound, "ended"));
+  EXPECT_THAT(run(revoke_volume_client, "vm", old_client, true),
+              is_error(ErrorCode::kNotFound, "ended"));
+  EXPECT_THAT(run(revoke_volume_client, "vm", {attachment.client, attachment.id}, true),
+              is_success());
+}
+
 TEST_F(ClientsTest, LocalAddressOfAnotherHostIsUnreachableAlthoughItAcceptsConnections) {
   SingleAddressNetwork network;
   const auto run_probe = [&](const char* nbd_address, const char* rpc_address) {

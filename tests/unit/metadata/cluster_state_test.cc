@@ -363,6 +363,25 @@ TEST_F(ClusterStateTest, RestoresTheGoldenBytesOfThePreviousRelease) {
   EXPECT_FALSE(get_state().history.includes_position(last_index + 1));
 }
 
+TEST_F(ClusterStateTest, TokenSurvivesACheckpointButNoRecovery) {
+  Command command;
+  command.mutable_create_api_token()->mutable_token()->set_name("token");
+  ASSERT_TRUE(apply_command(command));
+  const std::vector<std::string> pieces = read_pieces(*machine->capture_checkpoint());
+  machine = std::make_unique<ClusterStateMachine>();
+  const auto restorer = machine->begin_restore();
+  for (const std::string& piece : pieces) {
+    ASSERT_TRUE(restorer->add_piece(piece));
+  }
+  ASSERT_TRUE(restorer->finish());
+  EXPECT_TRUE(get_state().api_tokens.get_tokens().contains("token"));
+
+  command.mutable_begin_recovery()->set_generation(1);
+  command.mutable_begin_recovery()->set_replaces_cluster_group(true);
+  ASSERT_TRUE(apply_command(command));
+  EXPECT_TRUE(get_state().api_tokens.get_tokens().empty());
+}
+
 TEST_F(ClusterStateTest, RejectsMalformedCheckpoints) {
   EXPECT_TRUE(
       has_error(machine->begin_restore()->add_piece("\x0a\x02\x08\x7f"), ErrorCode::kUnsupported));

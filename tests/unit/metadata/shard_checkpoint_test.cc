@@ -38,6 +38,18 @@ TEST_F(ShardCheckpointTest, ReplicasOfFormatVersion1IncludeEachOthersPositions) 
   EXPECT_TRUE(history.includes_position(get_state().history.get_position()));
 }
 
+TEST_F(ShardCheckpointTest, KeepsLabels) {
+  activate_newest_format();
+  open_volume(1);
+  proto::SetLabelsRequest request;
+  request.add_targets()->set_volume(1);
+  request.add_labels()->set_key("key");
+  ASSERT_TRUE(apply_command(commands::kSetLabels, request));
+  ShardStateMachine restored(kShard);
+  ASSERT_TRUE(restore_pieces(restored, read_pieces(*machine.capture_checkpoint())));
+  EXPECT_EQ(restored.get_state().volumes.get(VolumeId(1)).attributes->labels(0).key(), "key");
+}
+
 TEST_F(ShardCheckpointTest, LongTailIsCutIntoBoundedPieces) {
   Writer writer = open_volume(1);
   ASSERT_EQ(commit_entries(writer, 1, std::vector(10'000, make_journal_entry(0, 0))), kApplied);

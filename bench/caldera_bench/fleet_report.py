@@ -109,7 +109,7 @@ def summarize_phase(phases: Sequence[Figures], hosts: Sequence[list[Figures]]) -
             [phase["operations_per_second"] for phase in phases]),
         "slowest_write_p99_ms": dict(sorted(
             ((phase["gateway"], phase["writes"]["p99_ms"]) for phase in phases),
-            key=lambda item: -item[1])[:SLOWEST_GATEWAY_COUNT]),
+            key=lambda item: -float(item[1]))[:SLOWEST_GATEWAY_COUNT]),
         "unverified_read_count": sum(phase["unverified_read_count"] for phase in phases),
         "writes": summarize_latencies(phases, "writes"),
         "reads": summarize_latencies(phases, "reads"),

@@ -10,7 +10,7 @@ from .usage import read_cpu_seconds
 
 # The columns of /proc/stat that each state sums.
 CPU_STATES = {"user": (0, 1), "kernel": (2,), "interrupts": (5, 6), "steal": (7,),
-              "disk_wait": (4,), "idle": (3,)}
+              "idle": (3, 4)}  # The kernel counts any wait in io_uring as iowait.
 MIN_REPORTED_SECONDS = 0.5
 
 
@@ -47,7 +47,9 @@ def sample_machine() -> Figures:
 def calculate_shares(first: Figures, last: Figures) -> dict[str, float]:
     """Returns percentages of the time between two samples of one machine."""
     def subtract_samples(key: str) -> Counter[str]:
-        return Counter(last[key]) - Counter(first[key])
+        difference: Counter[str] = Counter(last[key])
+        difference.subtract(first[key])
+        return +difference
 
     states = subtract_samples("state_seconds")
     core_seconds = sum(states.values())

@@ -153,7 +153,10 @@ bool NodeSelector::accepts_writes(NodeId node) const {
 
 ClusterSpace NodeSelector::get_space() const {
   table_.update(cluster_, failures_.get_probed_nodes());
-  return table_.get_space();
+  ClusterSpace space = table_.get_space();
+  space.gateway_count = cluster_.get_gateway_count();
+  space.mean_age = table_.get_nodes().size() * Duration(1s) / (2 * kSpaceUpdatesPerSecond);
+  return space;
 }
 
 bool NodeSelector::has_outage() const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <list>
+#include <utility>
 
 #include "base/duration_histogram.h"
 #include "runtime/backoff.h"
@@ -22,6 +23,8 @@ constexpr Duration kMaxGatherDelay = 200us;
 
 constexpr size_t kMaxAttemptCount = 4;  // That one batch has in flight.
 constexpr Backoff kRetryBackoff{60ms, 250ms};
+// A retry waits until the delay of new writes is below this, so they cannot starve it.
+constexpr Duration kMaxRetryShareDelay = 50ms;
 constexpr Duration kSlowAppendTimeout = 30s;  // After an attempt of the batch has timed out.
 
 // Reads wait for an append only among many independent writers. The clients of a few volumes would
@@ -72,9 +75,11 @@ bool has_live_lease(const JournalBatch& batch) {
 
 }  // namespace
 
-JournalWriter::JournalWriter(ObjectIo& io, Committer& committer, JournalOptions options)
+JournalWriter::JournalWriter(ObjectIo& io, Committer& committer, SpaceShare& space_share,
+                             JournalOptions options)
     : io_(io),
       committer_(committer),
+      space_share_(space_share),
       options_(options),
       placer_(io),
       hedge_budget_(kHedgesPerBatch, kHedgeBurstSize) {}
@@ -151,6 +156,7 @@ Task<Status> JournalWriter::store_batch(JournalBatch& batch) {
   WaitQueue attempt_ended;
   std::list<AppendAttempt> attempts;
   size_t attempt_count = 0;
+  bool was_sent = false;
   Instant retry_time = Instant::min();
   Instant first_attempt_time = get_cached_time();
   Duration timeout = rpc::kDefaultCallTimeout;
@@ -178,12 +184,23 @@ Task<Status> JournalWriter::store_batch(JournalBatch& batch) {
     if (std::ranges::any_of(attempts, &AppendAttempt::has_timed_out)) {
       timeout = kSlowAppendTimeout;
     }
+    // A rejected attempt leaves its other fragments as garbage, which causes more rejections.
+    if (attempt_count > 0 && std::ranges::all_of(attempts, &AppendAttempt::has_failed) &&
+        space_share_.get_delay(io_.nodes.get_space(), get_cached_time()) > kMaxRetryShareDelay) {
+      attempts.clear();
+      co_await sleep_for(kMaxRetryShareDelay / 2);
+      first_attempt_time = get_cached_time();
+      continue;
+    }
     if (attempts.size() == kMaxAttemptCount) {
       cancel_newer_attempts(attempts);
     }
     if (auto placement = attempt_count == 0 ? placer_.place_batch(batch.block_count)
                                             : co_await placer_.place_retry(batch.block_count)) {
-      kResentBytes.add(attempts.empty() ? 0 : uint64_t{batch.block_count} * kBlockSize);
+      if (std::exchange(was_sent, true)) {
+        kResentBytes.add(uint64_t{batch.block_count} * kBlockSize);
+        space_share_.record_write(batch.block_count);
+      }
       attempts.emplace_back(io_, placer_, *std::move(placement), attempt_ended)
           .send_batch(batch, options_.max_segment_block_count, timeout);
     } else if (std::ranges::all_of(attempts, &AppendAttempt::has_failed)) {

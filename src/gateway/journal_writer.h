@@ -5,6 +5,7 @@
 #include "gateway/batch_pacer.h"
 #include "gateway/committer.h"
 #include "gateway/options.h"
+#include "gateway/space_share.h"
 
 namespace caldera {
 
@@ -15,7 +16,8 @@ namespace caldera {
 // first complete attempt is committed, and the others are garbage.
 class JournalWriter {
  public:
-  JournalWriter(ObjectIo& io, Committer& committer, JournalOptions options);
+  JournalWriter(ObjectIo& io, Committer& committer, SpaceShare& space_share,
+                JournalOptions options);
 
   void submit(BlockWrite& write) {
     queue_.add_write(write);
@@ -42,6 +44,7 @@ class JournalWriter {
 
   ObjectIo& io_;
   Committer& committer_;
+  SpaceShare& space_share_;
   JournalOptions options_;
   WriteQueue queue_;
   uint64_t min_batch_size_ = 1;  // In blocks, as of the last start_batch().

@@ -20,6 +20,7 @@ constexpr int kGarbageTimeoutFactor = 6;
 constexpr Duration kMinThrottleDelay = 2ms;  // Shorter delays accumulate.
 // A paced write checks its delay at this interval, because the rate changes with the buffer's fill.
 constexpr Duration kPacingInterval = 1ms;
+constexpr Duration kShareInterval = 10ms;  // The same for a gateway's share of the free space.
 
 bool is_within_one_range(const BlockWrite& write) {
   const uint64_t range_block_count = write.lease->view->get_range_block_count();
@@ -36,7 +37,7 @@ WritePath::WritePath(MapContext& context, const IoJobRunner& run_job, const Gate
       no_space_timeout_(options.no_space_timeout),
       destager_(context, run_job, options),
       committer_(context.io.cluster, destager_),
-      journal_writer_(context.io, committer_, options.journal),
+      journal_writer_(context.io, committer_, space_share_, options.journal),
       direct_writer_(run_job, nodes_, committer_) {}
 
 bool WritePath::try_submit(BlockWrite& write) {
@@ -46,6 +47,7 @@ bool WritePath::try_submit(BlockWrite& write) {
     return false;
   }
   if (destager_.get_write_delay(*write.lease) > Duration::zero() ||
+      space_share_.get_delay(space, get_cached_time()) > Duration::zero() ||
       !write.lease->buffer_lock.try_acquire()) {
     return false;
   }
@@ -99,10 +101,11 @@ Task<bool> WritePath::wait_for_buffer(const BlockWrite& write) {
   });
   for (; !lease.is_ended; has_waited = true) {
     if (destager_.has_capacity(lease) || (!has_data && destager_.has_reserve_for_zeros(lease))) {
-      if (destager_.get_write_delay(lease) == Duration::zero() || !has_data) {
+      const Duration share_delay = space_share_.get_delay(nodes_.get_space(), get_cached_time());
+      if (destager_.get_write_delay(lease) + share_delay == Duration::zero() || !has_data) {
         co_return true;
       }
-      co_await sleep_for(kPacingInterval);
+      co_await sleep_for(share_delay > Duration::zero() ? kShareInterval : kPacingInterval);
     } else if (destager_.is_out_of_space()) {
       break;
     } else {
@@ -129,7 +132,9 @@ void WritePath::submit(BlockWrite& write) {
     journal_writer_.submit(write);
   }
   lease.pending_entry_count += write.entry_count;
-  destager_.record_write(lease, write.entry_count, write.data.empty() ? 0 : write.block_count);
+  const uint64_t data_block_count = write.data.empty() ? 0 : write.block_count;
+  destager_.record_write(lease, write.entry_count, data_block_count);
+  space_share_.record_write(data_block_count);
 }
 
 // A write whose blocks cannot be looked up counts as an overwrite.

@@ -2,6 +2,7 @@
 
 #include "gateway/direct_writer.h"
 #include "gateway/journal_writer.h"
+#include "gateway/space_share.h"
 #include "runtime/semaphore.h"
 
 namespace caldera {
@@ -44,6 +45,7 @@ class WritePath {
   NodeSelector& nodes_;
   uint32_t direct_write_block_count_;
   Duration no_space_timeout_;
+  SpaceShare space_share_;
   Semaphore throttle_lock_{1};
   Instant next_admission_time_;
   Instant fail_fast_end_time_;  // Until then, a write without space fails at once.

@@ -98,6 +98,9 @@ class ClusterClient {
   // The last nonzero ClusterView::live_bytes, or 0.
   uint64_t get_live_bytes() const { return live_bytes_; }
 
+  // The gateways that are up, as of the last view.
+  uint32_t get_gateway_count() const { return gateway_count_; }
+
   // Changes whenever a new view has been loaded.
   uint64_t get_view_count() const { return view_count_; }
 
@@ -170,6 +173,7 @@ class ClusterClient {
   FormatVersion format_version_ = kFormatVersion1;
   Status view_status_;  // Of the last attempt to load a view.
   HashMap<NodeId, StorageNode> storage_nodes_;
+  uint32_t gateway_count_ = 0;
   uint64_t live_bytes_ = 0;
   uint64_t view_count_ = 0;
   uint64_t storage_change_count_ = 0;

@@ -45,6 +45,11 @@ constexpr Duration kDelayPerBlock = 100us;  // At half of kLowFreeWatermark.
 constexpr Duration kConservationHalfTime = 30s;
 constexpr Duration kMaxWriteDelay = 1s;
 
+// So few gateways see the space fall in the replies to their own writes.
+constexpr uint32_t kMaxUnlimitedGatewayCount = 4;
+// Longer than a heartbeat interval plus a refresh interval of the cluster view.
+constexpr Duration kMinSpaceDuration = 3s;
+
 uint64_t get_reserve_unit(uint64_t capacity_bytes) {
   return std::min({kMaxReserveUnit, 2 * kBaseReserveUnit + capacity_bytes / 1024,
                    kBaseReserveUnit + capacity_bytes / 128, capacity_bytes / 28});
@@ -220,6 +225,17 @@ Duration compute_write_delay(const ClusterSpace& space, uint64_t block_count,
   }
   return std::chrono::duration_cast<Duration>(
       std::min<Seconds>(block_delay * block_count, kMaxWriteDelay));
+}
+
+std::optional<double> compute_share_rate(const ClusterSpace& space) {
+  if (space.gateway_count <= kMaxUnlimitedGatewayCount || space.get_total_bytes() == 0) {
+    return std::nullopt;
+  }
+  const double available_bytes = std::max(space.get_free_fraction(), kMinThrottleFreeFraction) *
+                                 static_cast<double>(space.get_total_bytes());
+  const std::chrono::duration<double> duration = kMinSpaceDuration + space.mean_age;
+  return available_bytes / static_cast<double>(to_raw_bytes(kBlockSize)) / duration.count() /
+         (space.gateway_count - kMaxUnlimitedGatewayCount);
 }
 
 // With little free space, a small surplus already fills a node. The lower bound is above the

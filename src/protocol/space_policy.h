@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "protocol/geometry.h"
@@ -31,6 +32,8 @@ struct ClusterSpace {
   uint64_t live_bytes = 0;  // The used bytes that are no known garbage, or 0 if that is unknown.
   // Whether the live data may have reached compute_live_limit(), so that only overwrites proceed.
   bool is_at_live_limit = false;
+  uint32_t gateway_count = 0;  // That may write to this space.
+  Duration mean_age{};         // How long a node's report waits for its turn in the cluster view.
 
   // 0 while no space is known.
   uint64_t get_total_bytes() const { return used_bytes + available_bytes; }
@@ -152,6 +155,10 @@ bool has_space_for_padding(const ClusterSpace& space, size_t node_count,
 // Returns how long a gateway thread admits no other write after one of `block_count` blocks.
 // `conserves_space` also applies ClusterSpace::conserved_bytes.
 Duration compute_write_delay(const ClusterSpace& space, uint64_t block_count, bool conserves_space);
+
+// Returns the blocks that one of many gateways may send in a second, so that the available bytes
+// last until all have seen them fall. A few gateways have no limit: compute_write_delay() suffices.
+std::optional<double> compute_share_rate(const ClusterSpace& space);
 
 // --- Rebalancing and reporting ---
 

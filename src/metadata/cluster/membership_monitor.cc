@@ -279,8 +279,12 @@ void MembershipMonitor::advance_time() {
     const bool is_exempt = are_nodes_connecting && !liveness.is_confirmed();
     liveness.advance_time(options_, is_exempt ? Duration::max() : timeout);
   };
+  gateway_count_ = 0;
   for (auto& [key, service] : services_) {
     advance_liveness(service.liveness);
+    if (key.first == proto::ServiceHeartbeatRequest::ROLE_GATEWAY && service.liveness.is_up()) {
+      ++gateway_count_;
+    }
   }
   for (auto& [id, node] : nodes_) {
     advance_liveness(node.liveness);
@@ -413,6 +417,7 @@ void MembershipMonitor::fill_view(const proto::GetClusterViewRequest& request,
   view.mutable_version()->set_term(term_);
   view.mutable_version()->set_change_count(change_count_);
   view.set_retry_jitter_ms(get_retry_jitter() / 1ms);
+  view.set_gateway_count(gateway_count_);
   view.set_is_delta(request.known_version().term() == term_);
   if (!request.include_storage_nodes()) {
     return;

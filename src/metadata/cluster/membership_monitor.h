@@ -113,6 +113,7 @@ class MembershipMonitor {
   uint64_t change_count_ = 0;
   uint64_t synchronized_change_count_ = 0;
   double space_update_credit_ = kSpaceUpdatesPerSecond;
+  uint32_t gateway_count_ = 0;  // Those that were up at the last advance_time().
   bool is_damping_enabled_ = false;
   bool are_domains_outdated_ = false;
   Duration time_since_first_heartbeat_{};  // The latest one of a node that was presumed up.

@@ -1,0 +1,29 @@
+#include "gateway/space_share.h"
+
+#include <algorithm>
+#include <chrono>
+#include <optional>
+#include <utility>
+
+namespace caldera {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+constexpr Seconds kBurstDuration = 250ms;
+
+}  // namespace
+
+Duration SpaceShare::get_delay(const ClusterSpace& space, Instant now) {
+  const Seconds elapsed = now - std::exchange(update_time_, now);
+  const std::optional<double> rate = compute_share_rate(space);
+  if (!rate) {
+    debt_block_count_ = 0;
+    return Duration::zero();
+  }
+  debt_block_count_ =
+      std::max(debt_block_count_ - *rate * elapsed.count(), -*rate * kBurstDuration.count());
+  return std::chrono::duration_cast<Duration>(Seconds(std::max(debt_block_count_, 0.0) / *rate));
+}
+
+}  // namespace caldera

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/space_policy.h"
+#include "runtime/clock.h"
+
+namespace caldera {
+
+// A token bucket that keeps a gateway's writes and retries within compute_share_rate().
+class SpaceShare {
+ public:
+  // Returns how long the next write must wait, if `space` stays the same.
+  Duration get_delay(const ClusterSpace& space, Instant now);
+
+  void record_write(uint64_t block_count) { debt_block_count_ += static_cast<double>(block_count); }
+
+ private:
+  double debt_block_count_ = 0;  // Negative after a pause, which permits a burst.
+  Instant update_time_;
+};
+
+}  // namespace caldera

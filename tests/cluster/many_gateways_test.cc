@@ -1,0 +1,73 @@
+// Many gateways that write faster than compaction frees space.
+#include <string>
+#include <vector>
+
+#include "base/counters.h"
+#include "fault_fixture.h"
+#include "management/attachments.h"
+#include "management/volumes.h"
+#include "simulation/nbd_requests.h"
+
+namespace caldera {
+namespace {
+
+constexpr uint32_t kGatewayCount = 20;
+constexpr uint64_t kVolumeSize = 12 * kMiB;
+constexpr uint32_t kOverwriteSize = 16 * kKiB;
+constexpr size_t kQueueDepth = 64;
+
+class ManyGatewaysTest : public FaultFixture {
+ protected:
+  Task<> send_overwrites(nbd::Client& client, Instant end_time) {
+    while (get_time() < end_time) {
+      const uint64_t offset = random.draw_below(kVolumeSize / kOverwriteSize) * kOverwriteSize;
+      const Result<Buffer> result = co_await client.call(
+          nbd::Command::kWrite, offset, kOverwriteSize, Buffer::allocate_zeroed(kOverwriteSize));
+      if (!result) {
+        ADD_FAILURE() << result.error().message;
+        co_return;
+      }
+      written_bytes += kOverwriteSize;
+    }
+  }
+
+  Task<> run_load(Duration duration) {
+    TaskScope writers;
+    for (nbd::Client* client : clients) {
+      for (size_t index = 0; index < kQueueDepth; ++index) {
+        writers.spawn(send_overwrites(*client, get_time() + duration));
+      }
+    }
+    co_await writers.join();
+  }
+
+  std::vector<nbd::Client*> clients;
+  uint64_t written_bytes = 0;
+  SeededRandom random{1};
+};
+
+TEST_F(ManyGatewaysTest, OverloadDoesNotFillTheDisksWithRejectedAttempts) {
+  start_cluster({.storage_node_count = 20,
+                 .rack_count = 20,
+                 .gateway_count = kGatewayCount,
+                 .disk = {.size = 32 * kMiB}});
+  for (uint32_t index = 0; index < kGatewayCount; ++index) {
+    const std::string name = "volume-" + std::to_string(index);
+    ASSERT_TRUE(run(management::create_volumes(cluster->make_context(), {name}, kVolumeSize)));
+    const auto attachments = run(
+        management::attach_volumes(cluster->make_context(), {name},
+                                   {.gateway = get_process(NodeRole::kGateway, index).get_name()}));
+    clients.push_back(&connect(nbd::parse_uri(attachments.value().front().uri).value()));
+    ASSERT_TRUE(is_answered(*clients.back(), nbd::Command::kWrite, 0, kVolumeSize));
+  }
+  const uint64_t initial_bytes = read_counters()["journal_resent_bytes"];
+
+  run(run_load(20s));
+
+  const uint64_t resent_bytes = read_counters()["journal_resent_bytes"] - initial_bytes;
+  EXPECT_GT(written_bytes, kGatewayCount * kVolumeSize / 2);
+  EXPECT_LT(resent_bytes, written_bytes);
+}
+
+}  // namespace
+}  // namespace caldera

@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 import tempfile
@@ -81,6 +82,14 @@ class Cluster:
         names = [f"volume{index}" for index in range(count)]
         self.run("volume", "create", *names, "--size", size)
         return self.run("volume", "attach", *names).split()
+
+    def start_relays(self, uris: list[str]) -> list[str]:
+        """Returns the URIs of the sockets of new relays for `uris`."""
+        settings = subprocess.run(
+            [str(self.binary), "relay", "add", "--format=qemu"], input="\n".join(uris), check=True,
+            stdout=subprocess.PIPE, text=True).stdout
+        return [f"nbd+unix:///{export}?socket={path}"
+                for path, export in re.findall(r"server\.path=([^,]+),export=([^,]+)", settings)]
 
 
 def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:

@@ -4,6 +4,7 @@
 #include "chunk/storage_link_monitor.h"
 #include "gateway/group_forwarding.h"
 #include "protocol/client_tag.h"
+#include "protocol/gateway_group.h"
 
 namespace caldera {
 namespace {
@@ -22,6 +23,14 @@ bool has_stalled_request(const nbd::DiskState& disk) {
                   disk.writes.get_oldest_operation_age(get_time())) >= kMinStalledRequestAge;
 }
 
+Task<OpenedDevice> take_or_open_device(std::optional<OpenedDevice>& device,
+                                       nbd::DeviceOpener open_device, std::string export_name) {
+  if (device) {
+    co_return *std::exchange(device, std::nullopt);
+  }
+  co_return co_await open_device(std::move(export_name));
+}
+
 }  // namespace
 
 Gateway::Gateway(Runtime runtime, Network& client_network, GatewayOptions options,
@@ -36,6 +45,10 @@ Gateway::Gateway(Runtime runtime, Network& client_network, GatewayOptions option
       maps_(io_, options_.map_cache_size, options_.read_cache_size),
       sessions_(cluster_, options_),
       write_path_(maps_, run_job_, options_) {
+  if (options_.group.name.empty()) {
+    options_.group.name = get_default_group(options_.group.member_address, options_.rpc_address,
+                                            options_.start_forwarding_tls != nullptr);
+  }
   if (thread_.has_background_threads) {
     maps_.background_blocks.emplace(maps_.blocks, run_job_);
   }
@@ -76,7 +89,7 @@ Task<> Gateway::send_heartbeats(Address nbd_address) {
   request.set_rpc_address(options_.rpc_address);
   request.set_nbd_address(format_address(nbd_address));
   request.set_requires_nbd_tls(options_.start_forwarding_tls != nullptr);
-  request.set_group(options_.group.name);
+  request.set_group(is_default_group(options_.group.name) ? "" : options_.group.name);
   request.set_group_address(options_.group.address);
   StorageLinkMonitor links(cluster_, io_.nodes.get_failure_detector());
   co_await cluster_.send_service_heartbeats(std::move(request), kHeartbeatInterval,
@@ -91,13 +104,18 @@ Task<> Gateway::stop() {
 }
 
 Task<> Gateway::serve_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake) {
-  if (!options_.group.name.empty() &&
-      co_await forward_to_holder(client_network_, cluster_, storage_probe_, options_, *stream,
-                                 handshake, std::bind_front(&Gateway::open_device, this))) {
-    co_return;
+  const nbd::DeviceOpener opener = std::bind_front(&Gateway::open_device, this);
+  std::optional<OpenedDevice> first_device;
+  if (!options_.group.name.empty()) {
+    first_device = co_await forward_to_holder(client_network_, cluster_, storage_probe_, options_,
+                                              *stream, handshake, opener);
+    if (!first_device) {
+      co_return;
+    }
   }
-  auto negotiated = co_await nbd::finish_handshake(*stream, std::move(handshake),
-                                                   std::bind_front(&Gateway::open_device, this));
+  auto negotiated = co_await nbd::finish_handshake(
+      *stream, std::move(handshake),
+      std::bind_front(take_or_open_device, std::ref(first_device), opener));
   if (!negotiated) {
     log_debug("NBD handshake ended",
               {{"peer", stream->get_peer_name()}, {"error", negotiated.error()}});
@@ -188,7 +206,9 @@ Task<> Gateway::monitor_storage_isolation() {
     co_await sleep_for(kIsolationCheckInterval);
     reports.cancel_all();
     bool is_isolated = false;
-    if (std::ranges::any_of(volumes_, [](const auto& entry) {
+    const bool has_peers =
+        !options_.group.address.empty() || !cluster_.get_peer_addresses().empty();
+    if (has_peers && std::ranges::any_of(volumes_, [](const auto& entry) {
           return has_stalled_request(*entry.second.lock()->activity.disk);
         })) {
       is_isolated = co_await storage_probe_.measure_storage_isolation();

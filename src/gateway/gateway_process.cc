@@ -92,6 +92,7 @@ Status check_certified_hosts(const GatewayProcessOptions& options) {
 }  // namespace
 
 Status run_gateway_process(GatewayProcessOptions options) {
+  options.gateway.group.member_address = format_address(options.advertised_nbd_address);
   TlsStarter start_tls;
   if (options.requires_nbd_tls) {
     RETURN_IF_ERROR(check_certified_hosts(options));

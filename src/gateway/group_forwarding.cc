@@ -114,56 +114,60 @@ Task<> run_until_holder_change(Task<> task, Task<> holder_change) {
 
 }  // namespace
 
-Task<bool> forward_to_holder(Network& network, ClusterClient& cluster, StorageAccessProbe& probe,
-                             const GatewayOptions& options, Stream& client,
-                             const nbd::Handshake& handshake, nbd::DeviceOpener open_device) {
+Task<std::optional<OpenedDevice>> forward_to_holder(Network& network, ClusterClient& cluster,
+                                                    StorageAccessProbe& probe,
+                                                    const GatewayOptions& options, Stream& client,
+                                                    nbd::Handshake handshake,
+                                                    nbd::DeviceOpener open_device) {
+  if (handshake.forwarder.empty()) {
+    handshake.forwarder = options.group.member_address;
+  }
   std::optional<std::string> previous_holder;
   Instant deadline;
   size_t failure_count = 0;
-  while (const auto lookup =
-             co_await nbd::run_until_hangup(find_holder(open_device, handshake.export_name), client,
-                                            get_time() + nbd::kExportOpenTimeout)) {
-    const std::optional<std::string>& holder = *lookup;
-    if (!holder) {
-      co_return false;
+  while (auto device = co_await nbd::run_until_hangup(open_device(handshake.export_name), client,
+                                                      get_time() + nbd::kExportOpenTimeout)) {
+    if (!has_error(*device, ErrorCode::kConflict)) {
+      co_return device;
     }
+    const std::string holder = device->error().detail;
     if (std::exchange(previous_holder, holder) != holder) {
       deadline = get_time() + kUnreachableHolderTimeout;
     }
     std::optional<std::unique_ptr<Stream>> server;
     co_await run_until_holder_change(
-        store_result(connect_to_holder(network, options.start_forwarding_tls, *holder, handshake),
+        store_result(connect_to_holder(network, options.start_forwarding_tls, holder, handshake),
                      server),
-        wait_for_holder_change(open_device, handshake.export_name, *holder));
+        wait_for_holder_change(open_device, handshake.export_name, holder));
     if (server && *server) {
-      log_info("NBD connection forwarded", {{"peer", client.get_peer_name()}, {"holder", *holder}});
+      log_info("NBD connection forwarded", {{"peer", client.get_peer_name()}, {"holder", holder}});
       co_await run_until_holder_change(nbd::relay_streams(client, **server),
                                        wait_for_holder_failure(cluster, probe, options, open_device,
-                                                               handshake.export_name, *holder));
-      log_verification_failure(*holder, (*server)->peek_input());
-      co_return true;
+                                                               handshake.export_name, holder));
+      log_verification_failure(holder, (*server)->peek_input());
+      co_return std::nullopt;
     }
     if (server && get_time() >= deadline) {
       // The fault may be this member's own.
       if (co_await probe.measure_storage_isolation()) {
-        co_return true;
+        co_return std::nullopt;
       }
       const auto replacement = co_await nbd::run_until_hangup(
           send_holder_request(cluster, options, methods::kReplaceHolder, handshake.export_name,
-                              *holder),
+                              holder),
           client, get_time() + nbd::kExportOpenTimeout);
       if (!replacement || !*replacement) {
         log_warning("NBD connection not forwarded", {{"peer", client.get_peer_name()},
-                                                     {"holder", *holder},
+                                                     {"holder", holder},
                                                      {"error", "the holder is unreachable"}});
-        co_return true;
+        co_return std::nullopt;
       }
-      log_warning("unreachable holder replaced", {{"holder", *holder}});
+      log_warning("unreachable holder replaced", {{"holder", holder}});
     } else if (server) {
       co_await sleep_for(kConnectBackoff.get_delay(++failure_count));
     }
   }
-  co_return true;
+  co_return std::nullopt;
 }
 
 Task<> report_storage_isolation(ClusterClient& cluster, const GatewayOptions& options,

@@ -36,8 +36,8 @@ struct DestageOptions {
 
 // The membership of a gateway in a gateway group.
 struct GatewayGroupOptions {
-  std::string name;            // Empty if the gateway is in no group.
-  std::string address;         // The address in the group's URIs.
+  std::string name;     // If it is empty, the Gateway uses its default group, if it has one.
+  std::string address;  // The address in the group's URIs. Empty unless a group is configured.
   std::string member_address;  // Where the other members reach this one.
 };
 

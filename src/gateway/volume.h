@@ -77,10 +77,7 @@ class Volume {
   // valid shows that no other gateway has written yet.
   bool is_readable() const;
 
-  bool is_group_member() const { return !context_->options.group.name.empty(); }
-
-  // Whether this gateway cannot read, and another member of its group may take over.
-  bool is_isolated() const { return !is_readable() && is_group_member(); }
+  const GatewayGroupOptions& get_group() const { return context_->options.group; }
 
   Task<Result<BufferChain>> read_blocks(uint64_t first_block, uint64_t end_block);
   Task<Result<LocationList>> find_locations(uint64_t first_block, uint64_t end_block);

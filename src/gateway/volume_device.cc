@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "base/block_pool.h"
+#include "base/checksum.h"
 #include "gateway/epoch_confirmation.h"
 #include "nbd/wire.h"
+#include "protocol/gateway_group.h"
 #include "runtime/background_yield.h"
 
 namespace caldera {
@@ -49,7 +51,37 @@ VolumeDevice::~VolumeDevice() {
   }
 }
 
-Task<Status> VolumeDevice::begin_transmission(bool is_relay) {
+// The peers of one holder take equal shares of its volumes, and all relays of a volume agree.
+std::optional<nbd::Route> VolumeDevice::get_route() const {
+  const Volume& volume = open_volume_->volume;
+  const GatewayGroupOptions& group = volume.get_group();
+  nbd::Route route{.holder = group.member_address, .group_address = group.address};
+  if (!volume.get_description().is_at_group()) {
+    // The relay keeps asking, because the finalization of an upgrade enables the default group.
+    return is_default_group(group.name) ? std::optional(route) : std::nullopt;
+  }
+  route.peers = volume.get_map_context().io.cluster.get_peer_addresses();
+  if (!route.peers.empty()) {
+    const size_t first_index =
+        compute_checksum(to_bytes(volume.get_description().name())) % route.peers.size();
+    std::ranges::rotate(route.peers, route.peers.begin() + static_cast<ptrdiff_t>(first_index));
+  }
+  return route;
+}
+
+bool VolumeDevice::is_isolated() const {
+  return can_client_fail_over_ &&
+         (!open_volume_->volume.is_readable() || open_volume_->is_storage_isolated);
+}
+
+Task<Status> VolumeDevice::begin_transmission(const nbd::Handshake& handshake) {
+  const bool is_relay = handshake.is_liveness_requested;
+  const bool is_forwarded = !handshake.forwarder.empty();
+  const bool has_group_address = !open_volume_->volume.get_group().address.empty();
+  may_have_proxy_ = has_group_address || is_forwarded;
+  can_client_fail_over_ = has_group_address || (handshake.is_route_requested && get_route());
+  // The close may be that of a forwarder that has stopped, or of a relay's unused candidate.
+  can_report_hangup_ = is_relay ? !handshake.is_route_requested : !is_forwarded;
   connection_->peer =
       is_relay ? OwnershipLock::Peer::kUnidentifiedRelay : OwnershipLock::Peer::kDirect;
   CO_RETURN_IF_ERROR(co_await open_volume_->lock.add_connection(*connection_));
@@ -63,8 +95,10 @@ void VolumeDevice::record_disconnect() {
 }
 
 void VolumeDevice::record_hangup() {
-  open_volume_->lock.record_hangup(*connection_);
-  publish_writer_presence();
+  if (can_report_hangup_) {
+    open_volume_->lock.record_hangup(*connection_);
+    publish_writer_presence();
+  }
 }
 
 Task<Status> VolumeDevice::identify_instance(uint64_t instance_id) {
@@ -82,8 +116,7 @@ Task<Status> VolumeDevice::release_ownership(uint64_t instance_id) {
 }
 
 Task<Status> VolumeDevice::acquire_ownership(nbd::LivenessCheck check_liveness) {
-  // A load balancer or a forwarding member would pass the check for a dead client.
-  if (open_volume_->volume.is_group_member()) {
+  if (may_have_proxy_) {  // It would pass the check for a dead client.
     check_liveness = require_reconnection;
   }
   const Status status =

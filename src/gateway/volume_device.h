@@ -46,7 +46,8 @@ class VolumeDevice final : public nbd::BlockDevice {
   OpenVolume& get_open_volume() const { return *open_volume_; }
 
   const nbd::DeviceInfo& get_info() const override { return info_; }
-  Task<Status> begin_transmission(bool is_relay) override;
+  std::optional<nbd::Route> get_route() const override;
+  Task<Status> begin_transmission(const nbd::Handshake& handshake) override;
   void record_disconnect() override;
   void record_hangup() override;
   Task<> wait_for_release() override { return open_volume_->lock.wait_until_idle(); }
@@ -60,9 +61,7 @@ class VolumeDevice final : public nbd::BlockDevice {
   Result<uint64_t> register_sender(uint64_t sender_id) override;
   Result<uint64_t> exchange_base_version(uint64_t base_version) override;
   Result<uint64_t> refresh_size() override;
-  bool is_isolated() const override {
-    return open_volume_->volume.is_isolated() || open_volume_->is_storage_isolated;
-  }
+  bool is_isolated() const override;
   Duration admit_request(uint32_t payload_size) override;
   Task<> wait_for_admission(uint32_t payload_size, Duration delay) override;
   void start_read(nbd::Operation operation) override { reader_.start_read(std::move(operation)); }
@@ -79,6 +78,9 @@ class VolumeDevice final : public nbd::BlockDevice {
 
   std::shared_ptr<OpenVolume> open_volume_;
   nbd::DeviceInfo info_;
+  bool may_have_proxy_ = false;  // A load balancer or a forwarding member.
+  bool can_client_fail_over_ = false;
+  bool can_report_hangup_ = true;
   OwnershipLock::ConnectionPointer connection_ = std::make_shared<OwnershipLock::Connection>();
   VolumeWriter::Sender sender_;
   DirtyBitmap dirty_bitmap_;

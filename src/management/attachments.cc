@@ -1,5 +1,7 @@
 #include "management/attachments.h"
 
+#include <set>
+
 #include "base/percent_encoding.h"
 #include "management/gateway_probe.h"
 #include "management/membership.h"
@@ -7,6 +9,7 @@
 #include "management/targets.h"
 #include "management/usage_guards.h"
 #include "protocol/client_tag.h"
+#include "protocol/gateway_group.h"
 
 namespace caldera::management {
 namespace {
@@ -85,14 +88,16 @@ Result<proto::MoveAttachmentsRequest> make_move_request(const proto::Membership&
                                                         const std::string& gateway) {
   for (const proto::Membership::Service& service : membership.services()) {
     const proto::ServiceHeartbeatRequest& member = service.registration();
-    if (member.name() != gateway || member.group().empty()) {
+    const std::string group = get_failover_group(member);
+    if (member.role() != proto::ServiceHeartbeatRequest::ROLE_GATEWAY || member.name() != gateway ||
+        group.empty()) {
       continue;
     }
     if (!service.is_up()) {
       return make_error(ErrorCode::kConflict, "gateway '{}' is down", gateway);
     }
     proto::MoveAttachmentsRequest request;
-    request.set_group(member.group());
+    request.set_group(group);
     request.set_nbd_address(member.nbd_address());
     return request;
   }
@@ -329,8 +334,18 @@ Task<Status> move_volumes(Context context, std::vector<std::string> names, std::
                       co_await load_gateway_membership(context));
   CO_ASSIGN_OR_RETURN(const auto request, make_move_request(membership, gateway));
   CO_ASSIGN_OR_RETURN(const auto volumes, co_await get_volumes(context, targets));
+  std::set<std::string> endpoints{request.group()};
+  if (is_default_group(request.group())) {
+    CO_RETURN_IF_ERROR(
+        co_await require_active_format(context, kFormatVersion4, "a move without a gateway group"));
+    for (const proto::Membership::Service& service : membership.services()) {
+      if (get_failover_group(service.registration()) == request.group()) {
+        endpoints.insert(service.registration().name());
+      }
+    }
+  }
   for (const proto::VolumeInfo& volume : volumes) {
-    if (volume.gateway() != request.group() && !context.is_replay()) {
+    if (!endpoints.contains(volume.gateway()) && !context.is_replay()) {
       co_return make_error(ErrorCode::kConflict, "'{}' is not attached at gateway group '{}'",
                            volume.name(), request.group());
     }

@@ -1,5 +1,6 @@
 #include "management/gateway_probe.h"
 
+#include "protocol/gateway_group.h"
 #include "runtime/task_scope.h"
 
 namespace caldera::management {
@@ -9,17 +10,12 @@ namespace {
 // is.
 constexpr Duration kProbeTimeout = 1500ms;
 
-bool is_host_local(const Address& address) {
-  return address.is_unix_socket() || address.host.starts_with("127.") || address.host == "::1" ||
-         address.host == "localhost";
-}
-
 }  // namespace
 
 Task<Status> probe_gateway(Network& network, std::string nbd_address, std::string rpc_address) {
   CO_ASSIGN_OR_RETURN(const Address address, parse_address(nbd_address));
   if (const Result<Address> node = parse_address(rpc_address);
-      node && is_host_local(address) && !network.listen({node->host, 0})) {
+      node && is_host_local_address(nbd_address) && !network.listen({node->host, 0})) {
     co_return make_error(ErrorCode::kUnavailable, "{} is local to the host {}", address,
                          node->host);
   }

@@ -4,13 +4,16 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/buffer.h"
 #include "base/result.h"
 #include "nbd/disk_state.h"
+#include "nbd/handshake.h"
 #include "nbd/operation.h"
+#include "nbd/route.h"
 #include "nbd/wire.h"
 #include "runtime/task.h"
 
@@ -47,9 +50,11 @@ class BlockDevice {
 
   virtual const DeviceInfo& get_info() const = 0;
 
-  // Called before the reply that ends the negotiation, but not for INFO. `is_relay`: the client has
-  // requested InfoType::kLiveness.
-  virtual Task<Status> begin_transmission(bool /*is_relay*/) { co_return Status(); }
+  // Absent if no other server can serve the disk. The server fills in Route::forwarder.
+  virtual std::optional<Route> get_route() const { return std::nullopt; }
+
+  // Called before the reply that ends the negotiation, but not for INFO.
+  virtual Task<Status> begin_transmission(const Handshake& /*handshake*/) { co_return Status(); }
 
   // Declares which instance of its client uses this connection.
   virtual Task<Status> identify_instance(uint64_t /*instance_id*/) {

@@ -8,13 +8,9 @@ namespace {
 
 constexpr uint32_t kMaxOptionReplyLength = 2 * kMaxStringLength;
 
-Task<Result<ExportInfo>> negotiate(Stream& stream, std::string export_name, Option option,
-                                   bool requests_liveness = false) {
-  send_option(stream, option,
-              encode_export_request({.export_name = std::move(export_name),
-                                     .pending_option = option,
-                                     .is_description_requested = true,
-                                     .is_liveness_requested = requests_liveness}));
+Task<Result<ExportInfo>> negotiate(Stream& stream, Handshake handshake) {
+  handshake.is_description_requested = true;
+  send_option(stream, handshake.pending_option, encode_export_request(handshake));
 
   for (ExportInfo info;;) {
     OptionReplyHeader header;
@@ -44,6 +40,8 @@ Task<Result<ExportInfo>> negotiate(Stream& stream, std::string export_name, Opti
       info.descriptor = load_record<ExportDescriptor>(content);
     } else if (type == InfoType::kDescription) {
       info.description = to_string_view(content);
+    } else if (type == InfoType::kRoute) {
+      info.route = decode_route(to_string_view(content));
     }
   }
 }
@@ -77,26 +75,24 @@ std::unexpected<Error> make_reply_error(uint32_t number) {
 Task<Result<std::unique_ptr<Client>>> Client::connect(Network& network, Uri uri,
                                                       TlsStarter start_tls) {
   CO_ASSIGN_OR_RETURN(auto stream, co_await connect_to_uri(network, uri, std::move(start_tls)));
-  co_return co_await open_export(std::move(stream), std::move(uri.export_name));
+  co_return co_await open_export(std::move(stream), {.export_name = std::move(uri.export_name)});
 }
 
 Task<Result<std::unique_ptr<Client>>> Client::open_export(std::unique_ptr<Stream> stream,
-                                                          std::string export_name,
-                                                          bool requests_liveness) {
-  CO_ASSIGN_OR_RETURN(ExportInfo info, co_await negotiate(*stream, std::move(export_name),
-                                                          Option::kGo, requests_liveness));
-  co_return std::make_unique<Client>(std::move(stream), info.descriptor,
-                                     std::move(info.description));
+                                                          Handshake handshake) {
+  CO_ASSIGN_OR_RETURN(ExportInfo info, co_await negotiate(*stream, std::move(handshake)));
+  co_return std::make_unique<Client>(std::move(stream), std::move(info));
 }
 
 Task<Result<ExportInfo>> Client::query_export(Network& network, Uri uri, TlsStarter start_tls) {
   CO_ASSIGN_OR_RETURN(const auto stream,
                       co_await connect_to_uri(network, uri, std::move(start_tls)));
-  co_return co_await negotiate(*stream, uri.export_name, Option::kInfo);
+  co_return co_await negotiate(*stream,
+                               {.export_name = uri.export_name, .pending_option = Option::kInfo});
 }
 
-Client::Client(std::unique_ptr<Stream> stream, ExportDescriptor descriptor, std::string description)
-    : stream_(std::move(stream)), descriptor_(descriptor), description_(std::move(description)) {
+Client::Client(std::unique_ptr<Stream> stream, ExportInfo info)
+    : stream_(std::move(stream)), info_(std::move(info)) {
   receiver_.spawn(run_receiver());
 }
 
@@ -135,6 +131,7 @@ Client::Progress Client::get_progress() const {
   return {.has_unanswered_requests = !sent_requests_.empty(),
           .is_retry_requested = is_retry_requested_,
           .reply_count = reply_count_,
+          .retry_count = retry_count_,
           .queued_bytes = stream_->get_queued_bytes()};
 }
 
@@ -194,7 +191,7 @@ Task<Status> Client::receive_replies() {
     stream_->consume_input(sizeof(header));
     const uint64_t cookie = header.cookie;
     is_retry_requested_ = header.error == std::to_underlying(ReplyError::kRetry);
-    reply_count_ += is_retry_requested_ ? 0 : 1;
+    ++(is_retry_requested_ ? retry_count_ : reply_count_);
     if (header.magic == kSimpleReplyMagic && cookie == kHeartbeatCookie) {
       continue;
     }

@@ -4,6 +4,8 @@
 #include <optional>
 
 #include "base/hash_map.h"
+#include "nbd/handshake.h"
+#include "nbd/route.h"
 #include "nbd/uri.h"
 #include "nbd/wire.h"
 #include "runtime/task_scope.h"
@@ -19,6 +21,7 @@ inline constexpr uint64_t kMinExplicitCookie = uint64_t{1} << 63;
 struct ExportInfo {
   ExportDescriptor descriptor{};
   std::string description;
+  std::optional<Route> route;
 };
 
 // A connection to any NBD server, with any number of requests in flight. It does not reconnect.
@@ -28,6 +31,7 @@ class Client {
     bool has_unanswered_requests = false;
     bool is_retry_requested = false;  // The last reply was EAGAIN.
     uint64_t reply_count = 0;         // With heartbeats, and without EAGAIN.
+    uint64_t retry_count = 0;         // Of replies with EAGAIN.
     size_t queued_bytes = 0;
   };
 
@@ -36,20 +40,20 @@ class Client {
   static Task<Result<std::unique_ptr<Client>>> connect(Network& network, Uri uri,
                                                        TlsStarter start_tls = {});
 
-  // The same, on a result of connect_to_server(). See InfoType::kLiveness.
+  // The same, on a result of connect_to_server().
   static Task<Result<std::unique_ptr<Client>>> open_export(std::unique_ptr<Stream> stream,
-                                                           std::string export_name,
-                                                           bool requests_liveness = false);
+                                                           Handshake handshake);
 
   // Fails like connect(), but does not enter the transmission phase.
   static Task<Result<ExportInfo>> query_export(Network& network, Uri uri, TlsStarter start_tls);
 
-  Client(std::unique_ptr<Stream> stream, ExportDescriptor descriptor, std::string description);
+  Client(std::unique_ptr<Stream> stream, ExportInfo info);
 
-  const ExportDescriptor& get_descriptor() const { return descriptor_; }
-  const std::string& get_description() const { return description_; }
-  uint64_t get_size() const { return descriptor_.size; }
-  bool has_flag(uint16_t flag) const { return (descriptor_.flags & flag) != 0; }
+  const ExportInfo& get_info() const { return info_; }
+  const ExportDescriptor& get_descriptor() const { return info_.descriptor; }
+  const std::string& get_description() const { return info_.description; }
+  uint64_t get_size() const { return info_.descriptor.size; }
+  bool has_flag(uint16_t flag) const { return (info_.descriptor.flags & flag) != 0; }
 
   // Sends a request, with `data` for a write, and returns the data of a read, or the
   // ExtentDescriptors of kBlockStatus, which is the only structured reply that it accepts. Error
@@ -88,10 +92,10 @@ class Client {
   Task<Status> receive_replies();  // Returns only an error.
 
   std::unique_ptr<Stream> stream_;
-  ExportDescriptor descriptor_;
-  std::string description_;
+  ExportInfo info_;
   uint64_t next_cookie_ = kHeartbeatCookie + 1;
   uint64_t reply_count_ = 0;
+  uint64_t retry_count_ = 0;
   bool is_retry_requested_ = false;
   HashMap<uint64_t, SentRequest> sent_requests_;
   std::optional<Error> failure_;

@@ -35,6 +35,9 @@ std::string encode_export_request(const Handshake& handshake) {
   if (handshake.is_liveness_requested) {
     append_record(info_types, BigUint16(std::to_underlying(InfoType::kLiveness)));
   }
+  if (handshake.is_route_requested) {
+    append_record(info_types, BigUint16(std::to_underlying(InfoType::kRoute)));
+  }
   std::string payload;
   append_record(payload, BigUint32(handshake.export_name.size()));
   payload += handshake.export_name;
@@ -58,13 +61,16 @@ Task<Status> skip_option_replies(Stream& stream, Option option) {
   while (true) {
     OptionReplyHeader header;
     CO_RETURN_IF_ERROR(co_await stream.read_exactly(get_writable_bytes(header)));
-    if (header.magic != kOptionReplyMagic || (header.type & kOptionErrorBit) != 0 ||
-        header.length > 2 * kMaxStringLength) {
+    const bool is_valid =
+        header.magic == kOptionReplyMagic && header.length <= 2 * kMaxStringLength;
+    if (is_valid) {
+      const Buffer body = Buffer::allocate(header.length);
+      CO_RETURN_IF_ERROR(co_await stream.read_exactly(body.get_bytes()));
+    }
+    if (!is_valid || (header.type & kOptionErrorBit) != 0) {
       co_return make_error(ErrorCode::kUnsupported, "the server did not accept NBD option {}",
                            std::to_underlying(option));
     }
-    const Buffer body = Buffer::allocate(header.length);
-    CO_RETURN_IF_ERROR(co_await stream.read_exactly(body.get_bytes()));
     if (header.type == std::to_underlying(OptionReply::kAck)) {
       co_return Status();
     }

@@ -83,6 +83,11 @@ Task<Result<std::unique_ptr<Stream>>> replay_handshake(Network& network, Address
   CO_ASSIGN_OR_RETURN(auto stream,
                       co_await connect_to_server(network, address, flags, std::move(start_tls)));
   CO_RETURN_IF_ERROR(co_await probe_path_mtu(*stream));
+  // Release 0.3.0 refuses it.
+  if (Status status = co_await negotiate_option(*stream, Option::kForward, handshake.forwarder);
+      !has_error(status, ErrorCode::kUnsupported)) {
+    CO_RETURN_IF_ERROR(std::move(status));
+  }
   if (handshake.uses_structured_replies) {
     CO_RETURN_IF_ERROR(co_await negotiate_option(*stream, Option::kStructuredReply, {}));
     CO_RETURN_IF_ERROR(co_await negotiate_option(*stream, Option::kSetMetaContext,

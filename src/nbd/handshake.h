@@ -22,10 +22,12 @@ struct Handshake {
   Option pending_option = Option::kGo;  // kInfo, kGo or kExportName.
   bool is_description_requested = false;
   bool is_liveness_requested = false;
+  bool is_route_requested = false;
   bool omits_export_padding = false;
   bool uses_tls = false;
   bool uses_structured_replies = false;
   ContextSelection contexts;
+  std::string forwarder;  // See Route.
 
   // Returns the contexts that apply to `export_name`.
   ContextSelection get_active_contexts() const {

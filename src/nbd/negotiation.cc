@@ -7,6 +7,7 @@ namespace caldera::nbd {
 namespace {
 
 constexpr uint32_t kMaxOptionLength = 16 * kKiB;
+constexpr size_t kMaxForwarderLength = 512;
 constexpr uint16_t kHandshakeFlags = kHandshakeFixedNewstyle | kHandshakeNoZeroes;
 
 // Consumes the fields of an option's payload. After an invalid field, every field is empty.
@@ -67,12 +68,14 @@ void send_info(Stream& stream, Option option, InfoType type, ByteSpan value) {
 bool parse_export_request(std::string_view payload, Handshake& handshake) {
   PayloadParser parser(payload);
   handshake.export_name = parser.take_string();
-  handshake.is_description_requested = handshake.is_liveness_requested = false;
+  handshake.is_description_requested = handshake.is_liveness_requested =
+      handshake.is_route_requested = false;
   const uint16_t request_count = parser.take_integer<BigUint16>();
   for (uint16_t index = 0; index < request_count && parser.is_valid(); ++index) {
     const auto type = static_cast<InfoType>(parser.take_integer<BigUint16>().value());
     handshake.is_description_requested |= type == InfoType::kDescription;
     handshake.is_liveness_requested |= type == InfoType::kLiveness;
+    handshake.is_route_requested |= type == InfoType::kRoute;
   }
   return parser.is_complete();
 }
@@ -150,6 +153,14 @@ bool handle_option(Stream& stream, Option option, std::string_view payload, Hand
     case Option::kListMetaContext:
     case Option::kSetMetaContext:
       answer_meta_context(stream, option, payload, handshake);
+      return false;
+    case Option::kForward:
+      if (payload.empty() || payload.size() > kMaxForwarderLength || payload.contains('\n')) {
+        reject_payload(stream, option, payload);
+        return false;
+      }
+      handshake.forwarder = payload;
+      send_reply(stream, option, OptionReply::kAck);
       return false;
     case Option::kStartTls:
       handshake.uses_tls
@@ -242,7 +253,8 @@ Task<Status> negotiate_until_export(Stream& stream, Handshake& handshake) {
   }
 }
 
-void accept_export(Stream& stream, const Handshake& handshake, const DeviceInfo& info) {
+void accept_export(Stream& stream, const Handshake& handshake, const BlockDevice& device) {
+  const DeviceInfo& info = device.get_info();
   const Option option = handshake.pending_option;
   const ExportDescriptor descriptor{.size = info.size_bytes,
                                     .flags = get_export_flags(handshake, info)};
@@ -258,6 +270,11 @@ void accept_export(Stream& stream, const Handshake& handshake, const DeviceInfo&
   if (handshake.is_description_requested && !info.description.empty()) {
     send_info(stream, option, InfoType::kDescription,
               to_bytes(info.description.substr(0, kMaxStringLength)));
+  }
+  if (std::optional<Route> route =
+          handshake.is_route_requested ? device.get_route() : std::nullopt) {
+    route->forwarder = handshake.forwarder;
+    send_info(stream, option, InfoType::kRoute, to_bytes(encode_route(*route)));
   }
   send_reply(stream, option, OptionReply::kAck);
 }

@@ -17,7 +17,7 @@ Task<Status> negotiate_until_tls(Stream& stream);
 Task<Status> negotiate_until_export(Stream& stream, Handshake& handshake);
 
 // Answers the pending option of `handshake` with the properties of a device.
-void accept_export(Stream& stream, const Handshake& handshake, const DeviceInfo& info);
+void accept_export(Stream& stream, const Handshake& handshake, const BlockDevice& device);
 
 // Answers the pending option of `handshake`, which must be kInfo or kGo, with `error`.
 void reject_export(Stream& stream, const Handshake& handshake, const Error& error);

@@ -2,37 +2,32 @@
 
 #include "base/log.h"
 #include "base/scope_exit.h"
-#include "nbd/client_negotiation.h"
 #include "nbd/operation.h"
 #include "runtime/backoff.h"
 
 namespace caldera::nbd {
 namespace {
 
-constexpr Backoff kConnectBackoff{.min_delay = 50ms, .max_delay = 1s};
-// Applies while no server answers, so that a restarted one is found soon.
-constexpr Duration kMaxUnansweredConnectDelay = 150ms;
-constexpr Duration kGreetingTimeout = 5s;
-// A member that is cut from its cluster never answers GO. Each expiry doubles the timeout, up to
-// kMaxSilenceTimeout, for a volume that is slow to open.
-constexpr Duration kMinOpenTimeout = 15s;
-constexpr Duration kProbeInterval = 1s;
+constexpr Backoff kReconnectBackoff{.min_delay = 50ms, .max_delay = 1s};
+constexpr Duration kProbeInterval = 200ms;
 
-// A gateway does not read probes while a rate limit delays a request, and release 0.2.0 sends no
-// heartbeats. So each expiry doubles the silence timeout, until none has occurred for
-// kSilenceTimeoutResetPeriod.
-constexpr Duration kMinSilenceTimeout = 10s;
-constexpr Duration kMaxSilenceTimeout = 40s;
+// After this time without a reply, a second connection is opened through another gateway, which
+// takes over only if the holder's read lease has expired.
+constexpr Duration kSuspicionDelay = 600ms;
+// Long enough for a forwarding member to replace a holder that reaches too few storage nodes.
+constexpr Duration kForwardedCandidateLifetime = 15s;
+constexpr Duration kDirectCandidateLifetime = 1s;
+
+// A silent connection is replaced with an open one to the same holder after the first of these, and
+// is dropped after the second. A slow link or a gateway of release 0.2.0 can look silent, so each
+// expiry doubles both, until none has occurred for kSilenceTimeoutResetPeriod.
+constexpr Backoff kReplacementTimeout{.min_delay = 1s, .max_delay = 40s};
+constexpr Backoff kSilenceTimeout{.min_delay = 10s, .max_delay = 40s};
 constexpr Duration kSilenceTimeoutResetPeriod = 10min;
 
-template <typename T>
-Task<Result<T>> run_handshake_step(Task<Result<T>> step, Duration timeout) {
-  auto result = co_await run_until_deadline(std::move(step), get_time() + timeout);
-  if (!result) {
-    co_return make_error(ErrorCode::kTimeout, "no reply in the handshake for {} s", timeout / 1s);
-  }
-  co_return *std::move(result);
-}
+// Requests wait this long for a connection to the holder before they use a forwarded one.
+constexpr Duration kHolderConnectTimeout = 200ms;
+constexpr Backoff kRouteRefreshBackoff{.min_delay = 2s, .max_delay = 5min};
 
 // A gateway answers a flush at once, even while other requests wait for the cluster. EAGAIN counts
 // as silence, because another member of its group may be able to serve them.
@@ -49,17 +44,6 @@ Task<Status> exchange_identifier(Client& client, Command command, uint64_t& id) 
     co_return std::unexpected(reply.error());
   }
   co_return Status();
-}
-
-Task<Status> select_allocation_context(Stream& stream, std::string export_name) {
-  CO_RETURN_IF_ERROR(co_await negotiate_option(stream, Option::kStructuredReply, {}));
-  std::string payload;
-  append_record(payload, BigUint32(export_name.size()));
-  payload += export_name;
-  append_record(payload, BigUint32(1));
-  append_record(payload, BigUint32(kAllocationContextName.size()));
-  payload += kAllocationContextName;
-  co_return co_await negotiate_option(stream, Option::kSetMetaContext, std::move(payload));
 }
 
 // A gateway commits each partial block separately from the whole blocks, so one part of such a
@@ -84,14 +68,12 @@ Result<Buffer> to_retry_result(Result<Buffer> result) {
 
 ReconnectingClient::ReconnectingClient(Network& network, Uri uri, TlsStarter start_tls,
                                        ConnectTimeouts timeouts, GuestOptions guest)
-    : network_(network),
-      uri_(std::move(uri)),
-      start_tls_(uri_.uses_tls ? std::move(start_tls) : nullptr),
+    : connector_(network, std::move(uri), std::move(start_tls), guest.queries_allocation,
+                 guest.gateways),
       reconnection_timeout_(timeouts.reconnection),
       guest_(std::move(guest)),
-      connect_deadline_(get_time() + timeouts.first_connection),
-      open_timeout_(kMinOpenTimeout) {
-  CALDERA_ASSERT(!uri_.uses_tls || start_tls_);
+      connect_deadline_(get_time() + timeouts.first_connection) {
+  CALDERA_ASSERT(!guest_.gateways || guest_.instance_id);
   detector_.spawn(detect_silence());
 }
 
@@ -100,7 +82,7 @@ Task<Result<std::unique_ptr<ReconnectingClient>>> ReconnectingClient::connect(
   std::unique_ptr<ReconnectingClient> client(new ReconnectingClient(
       network, std::move(uri), std::move(start_tls), timeouts, std::move(guest)));
   CO_RETURN_IF_ERROR(co_await client->ensure_connection());
-  client->descriptor_ = client->connection_->get_descriptor();
+  client->descriptor_ = client->connection_.client->get_descriptor();
   co_return client;
 }
 
@@ -130,7 +112,7 @@ Task<Result<Buffer>> ReconnectingClient::call(Command command, uint64_t offset, 
       *cookie |= WriteId::kResendFlag;
     }
     // A request that is never sent must not count as possibly applied.
-    if (connection_ && connection_->has_failed()) {
+    if (connection_.client && connection_.client->has_failed()) {
       drop_connection({ErrorCode::kUnavailable, "the connection failed while it was idle"});
     }
     auto result = co_await attempt_call(command, offset, length, data, cookie);
@@ -171,11 +153,13 @@ bool ReconnectingClient::overlaps_earlier_modification(const Modification& modif
 
 Task<> ReconnectingClient::maintain_connection() {
   while (co_await ensure_connection()) {
-    const std::shared_ptr<Client> connection = connection_;
+    const std::shared_ptr<Client> connection = connection_.client;
     if (connection) {
+      TaskScope refresh;
+      refresh.spawn(follow_holder());
       co_await connection->wait_for_failure();
     }
-    if (connection && connection == connection_) {
+    if (connection && connection == connection_.client) {
       drop_connection({ErrorCode::kUnavailable, "the server has ended the connection"});
     }
   }
@@ -214,7 +198,7 @@ Task<Status> ReconnectingClient::release_ownership() {
 }
 
 Task<> ReconnectingClient::disconnect() {
-  if (const std::shared_ptr<Client> connection = connection_) {
+  if (const std::shared_ptr<Client> connection = connection_.client) {
     request_sent_.notify_all();
     co_await connection->disconnect();
   }
@@ -223,7 +207,7 @@ Task<> ReconnectingClient::disconnect() {
 Task<std::optional<Result<Buffer>>> ReconnectingClient::attempt_call(
     Command command, uint64_t offset, uint32_t length, Buffer data,
     std::optional<uint64_t> cookie) {
-  if (!connection_) {
+  while (!connection_.client) {
     CO_RETURN_IF_ERROR(co_await ensure_connection());
   }
   if ((is_modification(command) || command == Command::kAcquireOwnership) && guest_.has_closed &&
@@ -231,13 +215,13 @@ Task<std::optional<Result<Buffer>>> ReconnectingClient::attempt_call(
     co_return make_error(ErrorCode::kIo, "the guest has closed its connection");
   }
   request_sent_.notify_all();
-  const std::shared_ptr<Client> connection = connection_;
+  const std::shared_ptr<Client> connection = connection_.client;
   Result<Buffer> result =
       co_await connection->call(command, offset, length, std::move(data), cookie);
   if (!has_error(result, ErrorCode::kUnavailable)) {
     co_return result;
   }
-  if (connection == connection_) {
+  if (connection == connection_.client) {
     drop_connection(result.error());
   }
   co_return std::nullopt;
@@ -245,68 +229,56 @@ Task<std::optional<Result<Buffer>>> ReconnectingClient::attempt_call(
 
 Task<Status> ReconnectingClient::ensure_connection() {
   const Semaphore::Permit lock = co_await connect_lock_.acquire();
-  for (size_t attempt_count = 1; !connection_; ++attempt_count) {
-    if (get_time() >= connect_deadline_) {
-      co_return make_error(ErrorCode::kUnavailable, "cannot connect to {}: {}", uri_.address,
-                           last_error_);
+  for (size_t attempt_count = 1; !connection_.client; ++attempt_count) {
+    if (!replacement_) {
+      co_await sleep_until(next_attempt_time_);
     }
-    co_await sleep_until(next_attempt_time_);
-    auto connection = co_await attempt_connection(kConnectBackoff.get_delay(attempt_count));
-    address_index_ += connection ? 0 : 1;
-    if (connection) {
-      open_timeout_ = kMinOpenTimeout;
-      connection_ = *std::move(connection);
-      description_ = connection_->get_description();
-    } else if (connection.error().detail == kRefusedByPolicy) {
-      co_return make_error(ErrorCode::kPermissionDenied, "{}", connection.error());
-    } else if (std::exchange(last_error_, connection.error().message) !=
-                   connection.error().message &&
-               has_error(connection, ErrorCode::kPermissionDenied)) {
-      log_warning("NBD server not verified",
-                  {{"server", uri_.address}, {"error", connection.error()}});
+    next_attempt_time_ = get_time() + kReconnectBackoff.get_delay(attempt_count);
+    CO_ASSIGN_OR_RETURN(Connector::Connection connection, co_await open_connection());
+    const Duration timeout = connector_.can_fail_over(connection)
+                                 ? kReplacementTimeout.get_delay(attempt_count)
+                                 : connector_.get_open_timeout();
+    if (const Status status =
+            co_await run_handshake_step(prepare_connection(*connection.client), timeout)) {
+      connection_ = std::move(connection);
+      description_ = connection_.client->get_description();
+    } else {
+      connector_.record_error(status.error().message);
+      connector_.skip_address();
     }
   }
   co_return Status();
 }
 
-Task<Result<std::unique_ptr<Client>>> ReconnectingClient::attempt_connection(Duration retry_delay) {
-  const Instant start_time = get_time();
-  next_attempt_time_ = start_time + std::min(retry_delay, kMaxUnansweredConnectDelay);
-  CO_ASSIGN_OR_RETURN(
-      auto stream,
-      co_await run_handshake_step(connect_to_server(network_, uri_.address, kHandshakeFixedNewstyle,
-                                                    start_tls_, address_index_),
-                                  kGreetingTimeout));
-  next_attempt_time_ = start_time + retry_delay;
-  // A write that the kernel retransmitted later could replace newer data of a shared attachment.
-  stream->enable_abortive_close();
-  auto client = co_await run_handshake_step(open_export(std::move(stream)), open_timeout_);
-  if (has_error(client, ErrorCode::kTimeout)) {
-    open_timeout_ = std::min(2 * open_timeout_, kMaxSilenceTimeout);
+Task<Result<Connector::Connection>> ReconnectingClient::open_connection() {
+  if (replacement_) {
+    co_return *std::exchange(replacement_, std::nullopt);
   }
-  co_return client;
+  CO_ASSIGN_OR_RETURN(Connector::Connection connection,
+                      co_await connector_.connect(connect_deadline_));
+  if (connection.is_forwarded() && connector_.can_follow_route(connection) &&
+      get_time() >= silence_reset_time_) {
+    if (auto direct_connection = co_await connector_.connect_to_holder(kHolderConnectTimeout)) {
+      co_return direct_connection;
+    }
+  }
+  co_return connection;
 }
 
 // All connections of a shared disk may write, and a proxy may still hold requests of the last one.
-Task<Result<std::unique_ptr<Client>>> ReconnectingClient::open_export(
-    std::unique_ptr<Stream> stream) {
-  if (guest_.queries_allocation) {
-    CO_RETURN_IF_ERROR(co_await select_allocation_context(*stream, uri_.export_name));
-  }
-  CO_ASSIGN_OR_RETURN(auto client, co_await Client::open_export(std::move(stream), uri_.export_name,
-                                                                /*requests_liveness=*/true));
+Task<Status> ReconnectingClient::prepare_connection(Client& client) {
   if (guest_.instance_id) {
-    CO_RETURN_IF_ERROR(co_await identify_instance(*client, *guest_.instance_id));
+    CO_RETURN_IF_ERROR(co_await identify_instance(client, *guest_.instance_id));
   }
-  const uint16_t flags = client->get_descriptor().flags;
+  const uint16_t flags = client.get_descriptor().flags;
   if (guest_.queries_allocation || (flags & kExportCanMultiConn) == 0 ||
       (flags & kExportReadOnly) != 0) {
-    co_return client;
+    co_return Status();
   }
-  CO_RETURN_IF_ERROR(co_await exchange_identifier(*client, Command::kFencePredecessor,
+  CO_RETURN_IF_ERROR(co_await exchange_identifier(client, Command::kFencePredecessor,
                                                   guest_.sender.connection_id));
   CO_RETURN_IF_ERROR(
-      co_await exchange_identifier(*client, Command::kRegisterSender, guest_.sender.sender_id));
+      co_await exchange_identifier(client, Command::kRegisterSender, guest_.sender.sender_id));
   if (guest_.store_sender) {
     guest_.store_sender(guest_.sender);
   }
@@ -314,51 +286,126 @@ Task<Result<std::unique_ptr<Client>>> ReconnectingClient::open_export(
   for (const Modification& modification : modifications_) {
     version = std::min(version, modification.base_version);
   }
-  CO_RETURN_IF_ERROR(co_await exchange_identifier(*client, Command::kExchangeBaseVersion, version));
+  CO_RETURN_IF_ERROR(co_await exchange_identifier(client, Command::kExchangeBaseVersion, version));
   if (version != UINT64_MAX) {
     base_version_ = version;
   }
-  co_return client;
+  co_return Status();
 }
 
 void ReconnectingClient::drop_connection(const Error& error) {
-  log_warning("NBD connection lost, reconnecting", {{"server", uri_.address}, {"error", error}});
-  last_error_ = error.message;
+  log_warning("NBD connection lost, reconnecting",
+              {{"server", connection_.address}, {"error", error}});
+  connector_.record_error(error.message);
   connect_deadline_ = reconnection_timeout_ ? get_time() + *reconnection_timeout_ : Instant::max();
-  std::exchange(connection_, nullptr)->abort(error.message);
+  ++dropped_connection_count_;
+  silence_ = {};
+  std::exchange(connection_, {}).client->abort(error.message);
+}
+
+void ReconnectingClient::replace_connection(Connector::Connection replacement, std::string reason) {
+  replacement_ = std::move(replacement);
+  drop_connection({ErrorCode::kUnavailable, std::move(reason)});
+}
+
+Task<> ReconnectingClient::follow_holder() {
+  const uint64_t drop_count = dropped_connection_count_;
+  for (size_t round = 1; connector_.can_follow_route(connection_); ++round) {
+    const bool is_settled = !connection_.is_forwarded() && connector_.can_fail_over(connection_);
+    co_await sleep_for(is_settled ? kRouteRefreshBackoff.max_delay
+                                  : kRouteRefreshBackoff.get_delay(round));
+    if (!is_settled && drop_count == dropped_connection_count_ && !connection_.is_forwarded()) {
+      co_await request_sent_.wait_for(kRouteRefreshBackoff.max_delay);  // Spares an idle relay.
+    }
+    auto connection = co_await connector_.connect_to_holder(connector_.get_open_timeout());
+    if (drop_count != dropped_connection_count_) {
+      co_return;
+    }
+    // A path that has recently been silent may pass only the small packets of a handshake.
+    if (connection && !connection->is_forwarded() && connection_.is_forwarded() &&
+        get_time() >= silence_reset_time_) {
+      replace_connection(*std::move(connection), "the holder is reachable without forwarding");
+      co_return;
+    }
+  }
+}
+
+void ReconnectingClient::record_silence_timeout() {
+  ++silence_timeout_count_;
+  silence_reset_time_ = get_time() + kSilenceTimeoutResetPeriod;
 }
 
 // It counts intervals instead of reading the clock, so that a pause of this process is not silence.
 Task<> ReconnectingClient::detect_silence() {
   TaskScope probes;
-  Duration timeout = kMinSilenceTimeout;
-  Duration silence{};
-  Instant reset_time;
+  TaskScope search;
+  Duration time_without_reply{};
   for (Client::Progress previous;;) {
     if (!previous.has_unanswered_requests && !previous.is_retry_requested) {
       co_await request_sent_.wait();  // An idle client sets no timer.
     }
+    const uint64_t drop_count = dropped_connection_count_;
     co_await sleep_for(kProbeInterval);
-    const Client::Progress current = connection_ ? connection_->get_progress() : Client::Progress();
-    const bool is_silent = (current.has_unanswered_requests || current.is_retry_requested) &&
-                           current.reply_count == previous.reply_count &&
-                           current.queued_bytes >= previous.queued_bytes;
+    const Client::Progress current =
+        connection_.client ? connection_.client->get_progress() : Client::Progress();
+    const bool lacks_reply = (current.has_unanswered_requests || current.is_retry_requested) &&
+                             current.reply_count == previous.reply_count &&
+                             drop_count == dropped_connection_count_;
+    // EAGAIN is a reason to leave a gateway only if no other one can be asked meanwhile.
+    const bool has_answered_probe =
+        lacks_reply && connection_.get_route() && current.retry_count != previous.retry_count &&
+        (connector_.can_fail_over(connection_) || connection_.get_route()->group_address.empty());
+    const bool is_silent =
+        lacks_reply && !has_answered_probe && current.queued_bytes >= previous.queued_bytes;
     previous = current;
-    silence = is_silent ? silence + kProbeInterval : Duration();
-    if (get_time() >= reset_time) {
-      timeout = kMinSilenceTimeout;
+    time_without_reply = lacks_reply ? time_without_reply + kProbeInterval : Duration();
+    silence_ = is_silent ? silence_ + kProbeInterval : Duration();
+    if (get_time() >= silence_reset_time_) {
+      silence_timeout_count_ = 0;
     }
-    if (silence >= timeout) {
-      drop_connection(make_error(ErrorCode::kTimeout, "no reply for {} s", timeout / 1s).error());
+    if (silence_ >= kSilenceTimeout.get_delay(silence_timeout_count_ + 1)) {
+      drop_connection(make_error(ErrorCode::kTimeout, "no reply for {} s", silence_ / 1s).error());
       if (current.is_retry_requested) {  // The server runs, so requests wait as in any outage.
         connect_deadline_ = Instant::max();
       }
-      ++address_index_;
-      silence = {};
-      timeout = std::min(2 * timeout, kMaxSilenceTimeout);
-      reset_time = get_time() + kSilenceTimeoutResetPeriod;
-    } else if (is_silent && probes.empty()) {
-      probes.spawn(send_probe(connection_));
+      connector_.skip_address();
+      record_silence_timeout();
+      time_without_reply = {};
+    } else if (lacks_reply && probes.empty()) {
+      probes.spawn(send_probe(connection_.client));
+    }
+    if (time_without_reply < kSuspicionDelay) {
+      search.cancel_all();
+    } else if (search.empty() && connector_.can_fail_over(connection_)) {
+      search.spawn(find_replacement());
+    }
+  }
+}
+
+// The connection stays open meanwhile, so a stall of the shard or of a busy holder resends nothing.
+Task<> ReconnectingClient::find_replacement() {
+  const uint64_t drop_count = dropped_connection_count_;
+  const uint64_t reply_count = connection_.client->get_progress().reply_count;
+  const std::string holder = connection_.get_route()->holder;
+  for (size_t round = 0; drop_count == dropped_connection_count_; ++round) {
+    auto candidate = co_await connector_.connect_to_other_gateway(connection_, round);
+    const Instant end_time =
+        get_time() + (candidate && candidate->is_forwarded() ? kForwardedCandidateLifetime
+                                                             : kDirectCandidateLifetime);
+    while (drop_count == dropped_connection_count_ && get_time() < end_time) {
+      if (candidate && candidate->client->has_failed()) {
+        co_await sleep_for(kProbeInterval);
+        break;
+      }
+      if (candidate && candidate->get_route() && candidate->get_route()->holder != holder) {
+        replace_connection(*std::move(candidate), "another gateway has taken over");
+      } else if (candidate && connection_.client->get_progress().reply_count == reply_count &&
+                 silence_ >= kReplacementTimeout.get_delay(silence_timeout_count_ + 1)) {
+        record_silence_timeout();
+        replace_connection(*std::move(candidate), fmt::format("no reply for {} s", silence_ / 1s));
+      } else {
+        co_await sleep_for(kProbeInterval);
+      }
     }
   }
 }

@@ -2,6 +2,7 @@
 
 #include "base/write_id.h"
 #include "nbd/client.h"
+#include "nbd/connector.h"
 #include "runtime/semaphore.h"
 
 namespace caldera::nbd {
@@ -24,6 +25,8 @@ constexpr uint64_t make_write_cookie(uint64_t sequence, uint64_t slot) {
 // For a client that acts on behalf of a relay's guest.
 struct GuestOptions {
   std::optional<uint64_t> instance_id;  // Each connection sends it in Command::kIdentifyInstance.
+  // If set, the client follows its volume to other gateways. It needs `instance_id`.
+  std::optional<KnownGateways> gateways;
   // Once it returns true, a modification or an acquisition fails with kIo instead of being sent.
   std::function<bool()> has_closed;
   bool queries_allocation = false;  // The client then supports only Command::kBlockStatus.
@@ -80,7 +83,8 @@ class ReconnectingClient {
   // Sends DISC if there is a connection, and waits until that has ended. No call may follow.
   Task<> disconnect();
 
-  // Replaces each failed connection without waiting for a request, until that fails.
+  // Replaces each failed connection without waiting for a request, until that fails. It also
+  // keeps the known gateways current, and replaces a forwarded connection with one to the holder.
   Task<> maintain_connection();
 
  private:
@@ -102,21 +106,25 @@ class ReconnectingClient {
   Task<Status> identify_instance(Client& client, uint64_t instance_id);
   uint64_t allocate_cookie();
   bool overlaps_earlier_modification(const Modification& modification) const;
-  Task<Result<std::unique_ptr<Client>>> attempt_connection(Duration retry_delay);
-  Task<Result<std::unique_ptr<Client>>> open_export(std::unique_ptr<Stream> stream);
+  Task<Result<Connector::Connection>> open_connection();
+  Task<Status> prepare_connection(Client& client);
   void drop_connection(const Error& error);
+  void replace_connection(Connector::Connection replacement, std::string reason);
+  Task<> follow_holder();
   Task<> detect_silence();
+  Task<> find_replacement();
+  void record_silence_timeout();
 
-  Network& network_;
-  Uri uri_;
-  TlsStarter start_tls_;
+  Connector connector_;
   std::optional<Duration> reconnection_timeout_;
   GuestOptions guest_;
   bool is_fenced_ = false;
   ExportDescriptor descriptor_{};
   std::string description_;
-  std::shared_ptr<Client> connection_;         // Null while disconnected.
-  IntrusiveList<Modification> modifications_;  // The unanswered ones, oldest first.
+  Connector::Connection connection_;  // Its client is null while disconnected.
+  uint64_t dropped_connection_count_ = 0;
+  std::optional<Connector::Connection> replacement_;  // For ensure_connection().
+  IntrusiveList<Modification> modifications_;         // The unanswered ones, oldest first.
   WaitQueue modification_ended_;
   uint64_t base_version_ = 0;  // The last reply to Command::kExchangeBaseVersion.
   uint64_t last_sequence_ = 0;
@@ -125,9 +133,9 @@ class ReconnectingClient {
   Semaphore connect_lock_{1};
   Instant connect_deadline_;
   Instant next_attempt_time_;
-  size_t address_index_ = 0;  // Advances when a server is silent, or fails a handshake.
-  Duration open_timeout_;
-  std::string last_error_;
+  Duration silence_{};  // Of `connection_`, which has neither replied nor accepted any data.
+  size_t silence_timeout_count_ = 0;
+  Instant silence_reset_time_;
   WaitQueue request_sent_;
   TaskScope detector_;
 };

@@ -10,8 +10,8 @@ struct Extensions {
   bool has_structured_replies = false;
   bool has_allocation_context = false;
   bool has_dirty_bitmap_context = false;
-  // A flush gets ReplyError::kRetry while BlockDevice::is_isolated(). While a rate limit keeps the
-  // server from reading, it sends the reply to a flush with kHeartbeatCookie once a second.
+  // A flush gets ReplyError::kRetry while BlockDevice::is_isolated(). While the server does not
+  // read its input, it sends the reply to a flush with kHeartbeatCookie every kHangupCheckInterval.
   bool has_liveness_reports = false;
 };
 

@@ -25,7 +25,7 @@ Task<Result<std::unique_ptr<BlockDevice>>> open_export(const Handshake& handshak
     CO_RETURN_IF_ERROR(co_await device->open_dirty_bitmap(*bitmap));
   }
   if (handshake.pending_option != Option::kInfo) {
-    CO_RETURN_IF_ERROR(co_await device->begin_transmission(handshake.is_liveness_requested));
+    CO_RETURN_IF_ERROR(co_await device->begin_transmission(handshake));
   }
   co_return device;
 }
@@ -74,7 +74,7 @@ Task<Result<NegotiatedExport>> finish_handshake(Stream& stream, Handshake handsh
     }
     Result<std::unique_ptr<BlockDevice>>& device = *opened;
     if (device) {
-      accept_export(stream, handshake, (*device)->get_info());
+      accept_export(stream, handshake, **device);
       if (handshake.pending_option != Option::kInfo) {
         const ContextSelection contexts = handshake.get_active_contexts();
         co_return NegotiatedExport{*std::move(device),

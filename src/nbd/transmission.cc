@@ -11,7 +11,6 @@ namespace {
 // A connection starts no further read while it holds this many bytes for earlier ones.
 constexpr uint64_t kReadWindowSize = 8 * kMiB;
 constexpr size_t kMaxReadOperationCount = 1024;
-constexpr Duration kHeartbeatInterval = 1s;
 constexpr Backoff kAcknowledgementBackoff{1ms, 20ms};
 // The parser stops while this many bytes wait for the ownership lock.
 constexpr uint64_t kMaxWaitingModificationBytes = kMiB;
@@ -140,7 +139,8 @@ Task<Status> Transmission::receive_requests() {
     const uint32_t payload_size = has_payload ? header.length.value() : 0;
     if (command != Command::kFlush) {
       if (const Duration delay = device_.admit_request(payload_size); delay > Duration::zero()) {
-        co_await stop_parser_during(device_.wait_for_admission(payload_size, delay));
+        start_hangup_checks();
+        co_await device_.wait_for_admission(payload_size, delay);
       }
     }
     if (command == Command::kFlush || (!is_valid && payload_size == 0)) {
@@ -175,7 +175,8 @@ Task<Status> Transmission::receive_requests() {
       }
       enqueue_for_ownership(request, std::move(data));
       if (remaining_length > 0 || waiting_modification_bytes_ >= kMaxWaitingModificationBytes) {
-        co_await stop_parser_during(acquisition_.join());
+        start_hangup_checks();
+        co_await acquisition_.join();
       }
     }
   }
@@ -240,24 +241,6 @@ Status Transmission::send_extension_error(const RequestHeader& header, const Err
   }
   send_status(header, to_extension_error(error.code));
   return {};
-}
-
-Task<> Transmission::stop_parser_during(Task<> task) {
-  start_hangup_checks();
-  TaskScope heartbeats;
-  if (extensions_.has_liveness_reports) {
-    heartbeats.spawn(send_heartbeats());
-  }
-  co_await task;
-}
-
-Task<> Transmission::send_heartbeats() {
-  while (true) {
-    co_await sleep_for(kHeartbeatInterval);
-    if (streamed_read_ == nullptr && replies_.get_backlog_size() == 0) {
-      replies_.send_status(Command::kFlush, kHeartbeatCookie, get_flush_result());
-    }
-  }
 }
 
 ReplyError Transmission::get_flush_result() const {
@@ -532,6 +515,9 @@ Task<> Transmission::check_for_hangup() {
       end_connection(make_error(ErrorCode::kUnavailable, "the peer closed the connection"));
     } else if (state == Stream::PeerState::kOutputEnded && streamed_read_ == nullptr) {
       replies_.send_reply_prefix();
+    } else if (extensions_.has_liveness_reports && !is_checking_liveness_ && !is_disconnecting_ &&
+               streamed_read_ == nullptr && replies_.get_backlog_size() == 0) {
+      replies_.send_status(Command::kFlush, kHeartbeatCookie, get_flush_result());
     }
   }
 }

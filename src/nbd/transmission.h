@@ -41,9 +41,6 @@ class Transmission {
   Task<Status> answer_identifier_request(RequestHeader header);
   // Fails instead if `error` requires a reconnection.
   Status send_extension_error(const RequestHeader& header, const Error& error);
-  // Awaits `task`, with the heartbeats and hangup checks that replace reading the input.
-  Task<> stop_parser_during(Task<> task);
-  Task<> send_heartbeats();
   ReplyError get_flush_result() const;
   Task<> wait_for_streamed_read();
   void send_status(const RequestHeader& header, ReplyError error);
@@ -66,7 +63,8 @@ class Transmission {
   // Whether each part of a streamed read is a chunk, so that an error can follow it.
   bool permits_chunks(const Request& request) const;
 
-  // Call before the parser waits for anything but input, since only input shows it a hangup.
+  // Call before the parser waits for anything but input, since only input shows it a hangup. The
+  // checks also send the heartbeats that replace the replies to a relay's probes.
   void start_hangup_checks();
   Task<> check_for_hangup();
 

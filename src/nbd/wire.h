@@ -51,6 +51,7 @@ enum class Option : uint32_t {
   kStructuredReply = 8,
   kListMetaContext = 9,
   kSetMetaContext = 10,
+  kForward = 0x4343,  // An extension. The payload is Route::forwarder.
 };
 
 inline constexpr uint32_t kOptionErrorBit = 1U << 31;
@@ -71,6 +72,7 @@ enum class InfoType : uint16_t {
   kDescription = 2,
   kBlockSize = 3,
   kLiveness = 0x4343,  // An extension without a reply: see Extensions::has_liveness_reports.
+  kRoute = 0x4344,     // An extension: see route.h. Its client identifies an instance.
 };
 
 // Flags of an ExportDescriptor.

@@ -85,8 +85,9 @@ Task<> ClusterClient::send_service_heartbeats(
         request.add_unreachable_nodes(node.value);
       }
     }
-    if (const auto response = co_await cluster_group_.call(methods::kServiceHeartbeat, request);
-        !response) {
+    if (const auto response = co_await cluster_group_.call(methods::kServiceHeartbeat, request)) {
+      peer_addresses_ = {response->peer_addresses().begin(), response->peer_addresses().end()};
+    } else {
       log_warning("heartbeat rejected", {{"name", request.name()}, {"error", response.error()}});
     }
     co_await sleep_for(scale_heartbeat_interval(interval));

@@ -82,6 +82,9 @@ class ClusterClient {
   Task<> send_service_heartbeats(proto::ServiceHeartbeatRequest request, Duration interval,
                                  std::function<std::vector<NodeId>()> list_unreachable_nodes = {});
 
+  // From the response to the last heartbeat of a gateway.
+  const std::vector<std::string>& get_peer_addresses() const { return peer_addresses_; }
+
   std::vector<ShardId> get_shards() const;
 
   // Both are empty before the first view. The cluster group's layout precedes those of the shards.
@@ -168,6 +171,7 @@ class ClusterClient {
   std::map<ShardId, GroupClient> shards_;
   std::vector<proto::GroupLayout> group_layouts_;
   std::string cluster_uuid_;
+  std::vector<std::string> peer_addresses_;
   bool is_cluster_unused_ = false;    // See ClusterView::is_unused.
   bool is_view_unconfirmed_ = false;  // See ClusterView::is_unconfirmed.
   FormatVersion format_version_ = kFormatVersion1;

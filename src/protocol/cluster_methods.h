@@ -10,6 +10,7 @@ inline constexpr rpc::Method<proto::GetClusterViewRequest, proto::ClusterView> k
 inline constexpr rpc::Method<proto::RegisterStorageNodeRequest, proto::RegisterStorageNodeResponse>
     kRegisterStorageNode{301};
 inline constexpr rpc::Method<proto::StorageHeartbeatRequest, proto::Empty> kStorageHeartbeat{302};
-inline constexpr rpc::Method<proto::ServiceHeartbeatRequest, proto::Empty> kServiceHeartbeat{303};
+inline constexpr rpc::Method<proto::ServiceHeartbeatRequest, proto::ServiceHeartbeatResponse>
+    kServiceHeartbeat{303};
 
 }  // namespace caldera::methods

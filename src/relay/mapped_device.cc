@@ -57,7 +57,8 @@ Task<Result<RelayConnection>> connect_to_relay(Network& network, std::string soc
     co_return make_system_error(errno, "cannot duplicate the relay's socket");
   }
   CO_ASSIGN_OR_RETURN(const auto client,
-                      co_await nbd::Client::open_export(std::move(stream), std::move(export_name)));
+                      co_await nbd::Client::open_export(std::move(stream),
+                                                        {.export_name = std::move(export_name)}));
   co_return RelayConnection{std::move(socket), client->get_descriptor()};
 }
 

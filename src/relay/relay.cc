@@ -112,7 +112,7 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
   uint64_t get_instance_id() const { return guest_->instance_id; }
   const nbd::DeviceInfo& get_info() const override { return info_; }
 
-  Task<Status> begin_transmission(bool /*is_relay*/) override {
+  Task<Status> begin_transmission(const nbd::Handshake& /*handshake*/) override {
     guest_->size_bytes = info_.size_bytes;
     follows_lost_connection_ = guest_->lost_connection_count > 0;
     register_connection();
@@ -158,6 +158,7 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
     CO_ASSIGN_OR_RETURN(const RelayTarget target, relay_.find_target_(guest_->export_name));
     nbd::GuestOptions options{
         .instance_id = guest_->instance_id,
+        .gateways = target.gateways,
         .has_closed = std::bind_front(&GuestDevice::has_peer_closed, this),
         .queries_allocation = queries_allocation,
         .sender = sender_,
@@ -441,7 +442,7 @@ Task<Status> RelayServer::send_release(const GuestRecord& guest) {
   CO_ASSIGN_OR_RETURN(const RelayTarget target, find_target_(guest.export_name));
   const auto client = co_await nbd::ReconnectingClient::connect(
       network_, target.uri, target.start_tls, {.first_connection = kOpenTimeout},
-      {.instance_id = guest.instance_id});
+      {.instance_id = guest.instance_id, .gateways = target.gateways});
   if (client) {
     co_return co_await (*client)->release_ownership();
   }

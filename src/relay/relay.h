@@ -13,6 +13,7 @@ struct RelayTarget {
   nbd::Uri uri;
   TlsStarter start_tls;           // Required if `uri` uses TLS.
   std::string local_export_name;  // Always selects this target, unlike the empty name.
+  nbd::KnownGateways gateways;
 };
 
 // Returns the target for the export name that the local client has asked for.

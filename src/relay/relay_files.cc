@@ -1,6 +1,10 @@
 #include "relay/relay_files.h"
 
+#include <fmt/ranges.h>
 #include <sys/stat.h>
+
+#include <iterator>
+#include <sstream>
 
 #include "base/checksum.h"
 #include "os/files.h"
@@ -96,6 +100,16 @@ Result<Address> Relay::load_gateway_address() const {
   return uri.address;
 }
 
+std::vector<std::string> Relay::load_known_gateways() const {
+  std::istringstream lines(read_file(get_gateways_path()).value_or(""));
+  return {std::istream_iterator<std::string>(lines), {}};
+}
+
+void Relay::store_known_gateways(const std::vector<std::string>& addresses) const {
+  std::ignore = write_file(get_gateways_path(), fmt::format("{}\n", fmt::join(addresses, "\n")),
+                           kPrivateFileMode, FileSync::kDeferred);
+}
+
 Status Relay::set_socket_owner(uid_t owner) const {
   if (lchown(get_socket_path().c_str(), owner, static_cast<gid_t>(-1)) != 0) {
     return make_file_error("change the owner of", get_socket_path());
@@ -111,8 +125,9 @@ void Relay::remove_process_files() const {
 
 void Relay::remove_files() const {
   remove_process_files();
-  for (const auto& path : {get_descriptor_store_path(), get_guests_path(), get_legacy_guests_path(),
-                           get_removed_config_path(), get_config_path()}) {
+  for (const auto& path :
+       {get_descriptor_store_path(), get_gateways_path(), get_guests_path(),
+        get_legacy_guests_path(), get_removed_config_path(), get_config_path()}) {
     unlink(path.c_str());
   }
 }

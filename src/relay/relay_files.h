@@ -1,5 +1,6 @@
 // A relay is a process on a hypervisor that serves one attachment on a Unix socket. Its files are
-// NAME.json, NAME.guests, NAME.sock, NAME.fds, NAME.pid and NAME.log in the relay directory.
+// NAME.json, NAME.gateways, NAME.guests, NAME.sock, NAME.fds, NAME.pid and NAME.log in the relay
+// directory.
 #pragma once
 
 #include <filesystem>
@@ -47,6 +48,7 @@ struct Relay {
   std::filesystem::path get_removed_config_path() const {
     return get_path(kRemovedConfigExtension);
   }
+  std::filesystem::path get_gateways_path() const { return get_path(".gateways"); }
   std::filesystem::path get_guests_path() const { return get_path(".guests"); }
   std::filesystem::path get_legacy_guests_path() const { return get_path(".writers"); }
   std::filesystem::path get_descriptor_store_path() const { return get_path(".fds"); }
@@ -58,6 +60,9 @@ struct Relay {
   Result<RelayConfig> load_config() const;
   Status store_config(const RelayConfig& config) const;
   Result<Address> load_gateway_address() const;
+  // The other gateways that may serve its URIs. The list is a hint, so errors are ignored.
+  std::vector<std::string> load_known_gateways() const;
+  void store_known_gateways(const std::vector<std::string>& addresses) const;
   Status set_socket_owner(uid_t owner) const;
   void remove_process_files() const;
   void remove_files() const;

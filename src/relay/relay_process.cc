@@ -52,6 +52,8 @@ Result<RelayTarget> load_target(const Relay& relay, const std::string& export_na
   RelayTarget target;
   ASSIGN_OR_RETURN(target.uri, config.find_uri(export_name));
   target.local_export_name = export_name.empty() ? std::to_string(config.uris.size()) : export_name;
+  target.gateways = {relay.load_known_gateways(),
+                     std::bind_front(&Relay::store_known_gateways, relay)};
   if (target.uri.uses_tls) {
     ASSIGN_OR_RETURN(TlsStarter starter,
                      rpc::create_client_tls_starter(config.authority_certificate));

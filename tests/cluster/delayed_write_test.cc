@@ -12,10 +12,31 @@ Task<> serve_guest(relay::RelayServer& relay, std::unique_ptr<Stream> stream) {
   std::ignore = co_await relay.serve_client(*stream);
 }
 
+// A relay does not leave an address that the cluster does not know, so it cannot avoid a blocked
+// link.
+class TunnelNetwork final : public Network {
+ public:
+  TunnelNetwork(Network& network, Address target) : network_(network), target_(std::move(target)) {}
+
+  Result<std::unique_ptr<Listener>> listen(const Address& address) override {
+    return network_.listen(address);
+  }
+
+  Task<Result<std::unique_ptr<Stream>>> connect(Address address) override {
+    EXPECT_EQ(address.host, "tunnel");
+    return network_.connect(target_);
+  }
+
+ private:
+  Network& network_;
+  Address target_;
+};
+
 Task<> run_relay(Process& host, nbd::Uri uri) {
   Network& network = host.get_runtime().network;
   const auto listener = network.listen(host.get_address()).value();
-  relay::RelayServer relay(network, [&](const std::string&) { return relay::RelayTarget{uri}; });
+  TunnelNetwork tunnel(network, std::exchange(uri.address, {"tunnel", nbd::kDefaultPort}));
+  relay::RelayServer relay(tunnel, [&](const std::string&) { return relay::RelayTarget{uri}; });
   TaskScope guests;
   co_await accept_connections(*listener, guests, std::bind_front(serve_guest, std::ref(relay)));
 }

@@ -11,8 +11,7 @@ from harness.client import BLOCK_SIZE, Client
 from harness.cluster import MIB
 from harness.scenarios import SMALL_CLUSTER, get_outcome
 from harness.waiting import TIMEOUT_SECONDS
-from known_issues.test_guest_failover import run_routed_group
-from test_hypervisor_settings import attach_through_relay
+from known_issues.test_guest_failover import attach_through_tunnel, run_routed_group
 
 WRITE_COUNT = 16  # The queue depth of QEMU's NBD client.
 
@@ -43,7 +42,7 @@ def test_unstarted_writes_of_a_killed_guest_are_dropped(start_cluster, member):
         cluster.run("volume", "limit", "vm", "--iops", 1)
         reader = Client(cluster.attach("vm"))
         route_to(member)
-        guest = Client(attach_through_relay(cluster, "vm"))
+        guest = Client(attach_through_tunnel(cluster, "vm"))
         begin_writes(guest)
         del guest
         time.sleep(WRITE_COUNT + 2)  # Long enough for all writes.
@@ -61,10 +60,10 @@ def test_forwarded_killed_guest_does_not_displace_its_replacement(start_cluster,
         context = multiprocessing.get_context("spawn")
         barrier = context.Barrier(2, timeout=TIMEOUT_SECONDS)
         old_guest = context.Process(target=run_old_guest, daemon=True,
-                                    args=(attach_through_relay(cluster, "vm"), barrier))
+                                    args=(attach_through_tunnel(cluster, "vm"), barrier))
         old_guest.start()
         barrier.wait()
-        replacement = Client(attach_through_relay(cluster, "vm"))
+        replacement = Client(attach_through_tunnel(cluster, "vm"))
         time.sleep(2.5)
         route_to("storage-0")  # The group's address refuses connections.
         barrier.wait()

@@ -12,8 +12,8 @@ from harness.gateway_group import NBD_PORT, find_holder
 from harness.load import run_tool
 from harness.scenarios import SMALL_CLUSTER, reconfigure_nodes, try_write
 from harness.waiting import TIMEOUT_SECONDS, wait_until
-from known_issues.test_guest_failover import (create_group, make_relay_uri, needs_root,
-                                              run_routed_group)
+from known_issues.test_guest_failover import (attach_through_tunnel, create_group, make_relay_uri,
+                                              needs_root, run_routed_group)
 from test_hypervisor_settings import attach_through_relay
 
 
@@ -106,7 +106,7 @@ def test_limit_change_keeps_the_connections_in_a_group(start_cluster):
 def test_move_applies_to_an_idle_forwarded_guest(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 3})
     with run_routed_group(cluster) as route_to:
-        uri = attach_through_relay(cluster, "vm")
+        uri = attach_through_tunnel(cluster, "vm")
         Client(uri).read(0, 4)
         route_to("gateway-1")
         guest = Client(uri)
@@ -141,7 +141,7 @@ def test_guest_leaves_an_unreachable_holder(start_cluster, is_only_nbd_cut):
     with run_routed_group(cluster) as route_to:
         Client(cluster.attach("vm")).read(0, 4)
         route_to("gateway-1")
-        guest = Client(attach_through_relay(cluster, "vm"))
+        guest = Client(attach_through_tunnel(cluster, "vm"))
         guest.write(0, b"data")
         host = cluster.get_nodes()["gateway-0"]["host"]
         port_condition = f"tcp dport {NBD_PORT}" if is_only_nbd_cut else ""
@@ -164,7 +164,7 @@ def test_guest_leaves_a_holder_with_revoked_credentials(start_cluster):
 def test_resumed_forwarder_does_not_repeat_a_write_to_a_shared_volume(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
     with run_routed_group(cluster) as route_to:
-        uri = attach_through_relay(cluster, "vm", "--force", "--shared")
+        uri = attach_through_tunnel(cluster, "vm", "--force", "--shared")
         other_guest = Client(uri)
         route_to("gateway-1")
         guest = Client(uri)

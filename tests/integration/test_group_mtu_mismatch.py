@@ -7,7 +7,7 @@ from harness.cluster import MIB
 from harness.firewall import drop_matching_packets
 from harness.gateway_group import find_holder
 from harness.scenarios import SMALL_CLUSTER, get_outcome, try_write
-from known_issues.test_guest_failover import needs_root, run_routed_group
+from known_issues.test_guest_failover import attach_through_tunnel, needs_root, run_routed_group
 from test_hypervisor_settings import attach_through_relay
 
 pytestmark = needs_root
@@ -39,7 +39,7 @@ def test_forwarded_guest_leaves_a_holder_behind_an_mtu_mismatch(start_cluster, s
     with run_routed_group(cluster) as route_to:
         Client(cluster.attach("vm")).handle.shutdown()
         route_to("gateway-1")
-        guest = Client(attach_through_relay(cluster, "vm"))
+        guest = Client(attach_through_tunnel(cluster, "vm"))
         guest.write(0, b"data")
         with drop_large_packets(cluster, sender, [receiver]):
             assert try_write(guest, FAILOVER_TIMEOUT_SECONDS, 0, MIB) == "ok"

@@ -1,6 +1,5 @@
 #include "simulation/guest.h"
 
-#include "nbd/client_negotiation.h"
 #include "simulation/nbd_requests.h"
 #include "simulation/random_choice.h"
 
@@ -33,7 +32,9 @@ Guest::Guest(WorkloadContext& context, VolumeModel& model, TaskScope& delayed_re
       delayed_requests_(delayed_requests),
       identity_(std::move(identity)),
       name_(fmt::format("{} guest {}", is_direct() ? "direct" : "relay", identity_.rank)),
-      must_acquire_(!is_direct() && context.random.draw_bool(0.7)) {
+      must_acquire_(!is_direct() && context.random.draw_bool(0.7)),
+      connector_(context.network, identity_.uri, nullptr, /*selects_allocation_context=*/false,
+                 nbd::KnownGateways()) {
   connection_dropper_.spawn(drop_connections_periodically());
 }
 
@@ -259,20 +260,29 @@ Task<Result<Guest::ConnectionPointer>> Guest::ensure_connection() {
 }
 
 Task<Result<Guest::ConnectionPointer>> Guest::open_connection() {
-  CO_ASSIGN_OR_RETURN(auto stream,
-                      co_await nbd::connect_to_server(context_.network, identity_.uri.address,
-                                                      nbd::kHandshakeFixedNewstyle, nullptr));
-  CO_ASSIGN_OR_RETURN(
-      auto client, co_await nbd::Client::open_export(std::move(stream), identity_.uri.export_name,
-                                                     /*requests_liveness=*/!is_direct()));
-  if (!is_direct()) {
-    const auto reply =
-        co_await client->call(nbd::Command::kIdentifyInstance, identity_.instance_id, 0);
-    if (!may_be_fenced_ || !has_error(reply, ErrorCode::kPermissionDenied)) {
-      CO_RETURN_IF_ERROR(reply);
-    }
+  if (is_direct()) {
+    CO_ASSIGN_OR_RETURN(auto client,
+                        co_await nbd::Client::connect(context_.network, identity_.uri));
+    co_return ConnectionPointer(std::move(client));
   }
-  co_return ConnectionPointer(std::move(client));
+  CO_ASSIGN_OR_RETURN(const auto connection, co_await open_relay_connection());
+  const auto reply =
+      co_await connection.client->call(nbd::Command::kIdentifyInstance, identity_.instance_id, 0);
+  if (!may_be_fenced_ || !has_error(reply, ErrorCode::kPermissionDenied)) {
+    CO_RETURN_IF_ERROR(reply);
+  }
+  co_return connection.client;
+}
+
+// It sometimes leaves a running holder, as after a false suspicion.
+Task<Result<nbd::Connector::Connection>> Guest::open_relay_connection() {
+  CO_ASSIGN_OR_RETURN(const auto connection, co_await connector_.connect(Instant::max()));
+  if (!connector_.can_fail_over(connection) || !context_.random.draw_bool(0.3)) {
+    co_return connection;
+  }
+  context_.report.increment_counter("guest.connection_to_other_gateway");
+  co_return co_await connector_.connect_to_other_gateway(connection,
+                                                         draw_between(context_.random, 0, 3));
 }
 
 }  // namespace caldera::simulation

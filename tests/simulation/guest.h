@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "nbd/client.h"
+#include "nbd/connector.h"
 #include "runtime/semaphore.h"
 #include "simulation/volume_model.h"
 #include "simulation/workload_context.h"
@@ -82,6 +83,7 @@ class Guest {
                             Buffer data = {}, bool* was_resent = nullptr);
   Task<Result<ConnectionPointer>> ensure_connection();
   Task<Result<ConnectionPointer>> open_connection();
+  Task<Result<nbd::Connector::Connection>> open_relay_connection();
 
   template <typename... Args>
   void record_violation(fmt::format_string<Args...> format, Args&&... arguments) {
@@ -104,6 +106,7 @@ class Guest {
   std::vector<VolumeModel::Write*> unanswered_writes_;
   VolumeModel::Time last_answered_start_time_ = 0;
   WaitQueue write_answered_;
+  nbd::Connector connector_;  // For a relay.
   ConnectionPointer connection_;
   Semaphore connect_lock_{1};
   TaskScope requests_;

@@ -48,9 +48,7 @@ Task<Status> GuestOperator::run_operations() {
   owner_->permit_writes();
   owner_->start_requests();
   TaskScope mover;
-  if (gateway_ == context_.cluster.get_configuration().gateway.group.name) {
-    mover.spawn(move_volume_periodically());
-  }
+  mover.spawn(move_volume_periodically());
   while (!is_stopping_) {
     if (!has_client_list_) {
       CO_ASSIGN_OR_RETURN(const auto volume, co_await load_volume_info());
@@ -272,10 +270,17 @@ Task<> GuestOperator::move_volume_periodically() {
   const NodeList gateways = context_.cluster.get_nodes(NodeRole::kGateway);
   while (!is_stopping_) {
     co_await sleep_for(context_.random.draw_duration(0s, context_.options.max_operation_interval));
+    const bool is_in_default_group =
+        context_.cluster.get_configuration().gateway.group.name.empty();
+    if (is_in_default_group && !has_client_list_) {
+      continue;
+    }
     const Status status =
         co_await management::move_volumes(context_.cluster.make_context(), {volume_},
                                           draw_element(context_.random, gateways)->get_name());
-    if (!status && !status.error().message.ends_with("is down")) {
+    // A default group refuses before the first open of format version 4, and for a direct owner.
+    if (!status && !status.error().message.ends_with("is down") &&
+        !(is_in_default_group && has_error(status, ErrorCode::kConflict))) {
       context_.report.expect_success(status, volume_ + ": move");
     }
   }

@@ -4,6 +4,7 @@
 #include "base/scope_exit.h"
 #include "metadata/cluster/disk_substitution.h"
 #include "metadata/cluster/format_support.h"
+#include "metadata/cluster/gateway_peers.h"
 #include "metadata/cluster/leader_announcer.h"
 #include "metadata/cluster/live_data_monitor.h"
 #include "metadata/cluster/node_retirement.h"
@@ -481,8 +482,8 @@ Task<Result<proto::Empty>> ClusterService::record_storage_heartbeat(
                        request.node());
 }
 
-Task<Result<rpc::Reply<proto::Empty>>> ClusterService::record_service_heartbeat(Service request,
-                                                                                Role caller_role) {
+Task<Result<rpc::Reply<proto::ServiceHeartbeatResponse>>> ClusterService::record_service_heartbeat(
+    Service request, Role caller_role) {
   CO_RETURN_IF_ERROR(check_service_role(request, caller_role));
   heartbeat_senders_.record_heartbeat(request, caller_role);
   CO_ASSIGN_OR_RETURN(const proto::NodeVersion version,
@@ -499,7 +500,8 @@ Task<Result<rpc::Reply<proto::Empty>>> ClusterService::record_service_heartbeat(
     CO_ASSIGN_OR_RETURN(monitor, get_monitor());
     monitor->record_service_heartbeat(request, version, unreachable_nodes);
   }
-  co_return rpc::Reply<proto::Empty>();
+  co_return rpc::Reply<proto::ServiceHeartbeatResponse>{
+      list_gateway_peers(context_.get_state().nodes, *monitor, request)};
 }
 
 Task<Result<proto::Membership>> ClusterService::get_membership(

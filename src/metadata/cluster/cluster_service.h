@@ -61,7 +61,7 @@ class ClusterService {
   Task<Result<proto::RegisterStorageNodeResponse>> register_storage_node(
       proto::RegisterStorageNodeRequest request);
   Task<Result<proto::Empty>> record_storage_heartbeat(proto::StorageHeartbeatRequest request);
-  Task<Result<rpc::Reply<proto::Empty>>> record_service_heartbeat(
+  Task<Result<rpc::Reply<proto::ServiceHeartbeatResponse>>> record_service_heartbeat(
       proto::ServiceHeartbeatRequest request, Role caller_role);
   Task<Result<proto::Empty>> revoke_credentials(rpc::proto::RevocationList request);
   Task<Result<proto::Membership>> get_membership(proto::GetMembershipRequest request);

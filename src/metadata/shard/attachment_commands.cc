@@ -5,6 +5,7 @@
 #include "metadata/shard/commands.h"
 #include "metadata/shard/mutations.h"
 #include "protocol/export_name.h"
+#include "protocol/gateway_group.h"
 
 namespace caldera::commands {
 namespace {
@@ -137,12 +138,17 @@ Status move_attachment(ShardState& state, const proto::MoveAttachmentsRequest& r
                        const proto::Target& target) {
   ASSIGN_OR_RETURN(const AttachmentId* const field, get_attachment_field(state, target));
   AttachmentState* const attachment = state.attachments.find_mutable(*field);
-  if (attachment == nullptr || attachment->gateway != request.group()) {
+  if (attachment == nullptr || !attachment->is_at_group(request.group())) {
     return make_error(ErrorCode::kConflict, "{} is not attached at gateway group {}",
                       state.format_target(from_proto(target)), request.group());
   }
   if (attachment->is_held && attachment->holder_address == request.nbd_address()) {
     return {};
+  }
+  if (is_default_group(request.group()) && attachment->has_direct_owner()) {
+    return make_error(ErrorCode::kConflict,
+                      "the owner of {} has no relay, so a move would close its connection",
+                      state.format_target(from_proto(target)));
   }
   attachment->destination_address = request.nbd_address();
   if (attachment->is_held) {
@@ -247,7 +253,7 @@ Result<const AttachmentState*> authenticate_attachment(
   const AttachmentState* const attachment =
       state.attachments.find(AttachmentId(request.attachment()));
   if (attachment == nullptr || !are_secrets_equal(attachment->secret, request.secret()) ||
-      (attachment->gateway != request.gateway() && attachment->gateway != request.group())) {
+      (attachment->gateway != request.gateway() && !attachment->is_at_group(request.group()))) {
     return make_error(ErrorCode::kFenced, "attachment {} of shard {} is not current at gateway {}",
                       request.attachment(), state.shard, request.gateway());
   }
@@ -256,7 +262,7 @@ Result<const AttachmentState*> authenticate_attachment(
 
 bool is_held_by_other_member(const AttachmentState& attachment,
                              const proto::OpenAttachmentRequest& request) {
-  return attachment.is_held && attachment.gateway == request.group() &&
+  return attachment.is_held && attachment.is_at_group(request.group()) &&
          attachment.holder_address != request.nbd_address();
 }
 
@@ -286,7 +292,7 @@ Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
   const bool is_last_holder = attachment->holder_token == request.holder_token();
   if (request.is_resume() && !is_last_holder) {
     return make_error(
-        attachment->gateway == request.group() ? ErrorCode::kConflict : ErrorCode::kFenced,
+        attachment->is_at_group(request.group()) ? ErrorCode::kConflict : ErrorCode::kFenced,
         "another process has opened attachment {} of shard {}", id, state.shard);
   }
   const bool is_first_lease = attachment->epoch == Epoch();
@@ -305,7 +311,13 @@ Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
     AttachmentClients& clients = state.attachments.get_mutable(id).clients;
     clients = {.last = clients.last};
   }
+  if (state.format_version >= kFormatVersion4 &&
+      state.attachments.get(id).gateway == request.gateway()) {
+    state.attachments.get_mutable(id).default_group =
+        is_default_group(request.group()) ? request.group() : "";
+  }
   proto::OpenAttachmentResponse response = describe_lease(state, state.attachments.get(id));
+  response.set_is_at_group(state.attachments.get(id).is_at_group(request.group()));
   response.set_is_first_lease(is_first_lease);
   if (!request.is_resume()) {
     response.set_write_records(state.attachments.get(id).write_records.encode_all_records());

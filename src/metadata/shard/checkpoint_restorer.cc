@@ -179,6 +179,7 @@ void restore_attachment(ShardState& state, const records::AttachmentRecord& reco
   const AttachmentId id(record.id());
   state.attachments.insert(id, {.target = from_proto(record.target()),
                                 .gateway = record.gateway(),
+                                .default_group = record.default_group(),
                                 .secret = record.secret(),
                                 .is_shared = record.is_shared(),
                                 .is_held = record.is_held(),

@@ -157,6 +157,7 @@ CheckpointRecord make_record(AttachmentId id, const AttachmentState& attachment)
   output.set_id(id.value);
   *output.mutable_target() = to_proto(attachment.target);
   output.set_gateway(attachment.gateway);
+  output.set_default_group(attachment.default_group);
   output.set_secret(attachment.secret);
   output.set_is_shared(attachment.is_shared);
   output.set_is_held(attachment.is_held);

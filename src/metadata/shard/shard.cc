@@ -47,7 +47,7 @@ Status check_attachment_gateway(const ShardState& state, proto::OpenAttachmentRe
   const AttachmentState* const attachment =
       state.attachments.find(AttachmentId(request.attachment()));
   if (attachment == nullptr || attachment->gateway == request.gateway() ||
-      attachment->gateway == request.group()) {
+      attachment->is_at_group(request.group())) {
     return {};
   }
   const std::string gateway = std::exchange(*request.mutable_gateway(), attachment->gateway);

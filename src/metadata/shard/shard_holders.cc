@@ -2,6 +2,7 @@
 // only route connections, so they may use stale state. Fencing relies on none of them.
 #include "metadata/shard/shard.h"
 #include "protocol/export_name.h"
+#include "protocol/gateway_group.h"
 
 namespace caldera {
 namespace {
@@ -24,7 +25,7 @@ const AttachmentState* find_group_attachment(const ShardState& state,
                                              const proto::OpenAttachmentRequest& request) {
   const AttachmentState* const attachment =
       commands::authenticate_attachment(state, request).value_or(nullptr);
-  return attachment != nullptr && attachment->gateway == request.group() ? attachment : nullptr;
+  return attachment != nullptr && attachment->is_at_group(request.group()) ? attachment : nullptr;
 }
 
 // Returns null unless the member at `holder_address` had the last lease, and no move has followed.
@@ -44,6 +45,14 @@ bool is_resumable_by_other_member(const ShardState& state, const AttachmentState
          attachment.destination_address.empty() && state.sessions.contains(attachment.session);
 }
 
+// A direct owner relies on the gateway in its URI, and would survive a pause of it.
+bool must_stay_for_direct_owner(const AttachmentState& attachment,
+                                const proto::OpenAttachmentRequest& request) {
+  return is_default_group(request.group()) && attachment.has_direct_owner() &&
+         request.gateway() != attachment.gateway &&
+         request.nbd_address() != attachment.holder_address;
+}
+
 }  // namespace
 
 Task<Status> Shard::route_open(proto::OpenAttachmentRequest& request) {
@@ -52,6 +61,9 @@ Task<Status> Shard::route_open(proto::OpenAttachmentRequest& request) {
     CO_ASSIGN_OR_RETURN(ShardLeader* const leader, get_leader());
     LeaseTracker& leases = leader->get_leases();
     const LeaseId lease{AttachmentId(request.attachment()), attachment->epoch};
+    if (must_stay_for_direct_owner(*attachment, request)) {
+      co_return make_redirect(request, attachment->holder_address);
+    }
     // A takeover would close the connections of a working holder, so it waits for a resume first.
     if (is_resumable_by_other_member(get_state(), *attachment, request)) {
       if (leases.expects_resume(attachment->session, lease)) {

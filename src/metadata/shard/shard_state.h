@@ -70,8 +70,22 @@ struct AttachmentState {
                : std::nullopt;
   }
 
+  // Whether the members of `group` may hold the attachment.
+  bool is_at_group(const std::string& group) const {
+    return !group.empty() && (group == gateway || group == default_group);
+  }
+
+  // Whether a client without a relay is the owner. It may be unable to reconnect, and knows only
+  // the address in its URI.
+  bool has_direct_owner() const {
+    const Ownership& ownership = clients.ownership;
+    return find_active_owner() && ownership.owner->is_direct() && !ownership.is_owner_designated;
+  }
+
   AttachmentTarget target;
   std::string gateway;
+  // From format version 4: that of `gateway` at its last open. See protocol/gateway_group.h.
+  std::string default_group;
   std::string secret;
   bool is_shared = false;
   // The newest lease, which is current if `is_held`.

@@ -8,9 +8,10 @@ import re
 import pytest
 
 from harness.api import ApiClient
-from harness.cluster import MIB
+from harness.cluster import BINARY, MIB
 from harness.firewall import CAN_PARTITION
 from harness.gateway_group import GROUP_NAME, run_load_balancer
+from harness.load import run_tool
 from harness.scenarios import reconfigure_nodes
 from harness.waiting import wait_until
 
@@ -45,3 +46,12 @@ def make_relay_uri(qemu_arguments):
     export, path = (re.search(rf"{key}=([^,\s']+)", qemu_arguments)[1]
                     for key in ("export", "server.path"))
     return f"nbd+unix:///{export}?socket={path}"
+
+
+def attach_through_tunnel(cluster, *arguments):
+    """Returns the URI of a relay that uses only the load balancer, so it stays forwarded.
+
+    A relay learns no gateways at an address that the cluster does not know.
+    """
+    uri = cluster.attach(*arguments).replace("//127.0.0.1:", "//localhost:")
+    return make_relay_uri(run_tool(BINARY, "relay", "add", "--format=qemu", input=uri))

@@ -5,11 +5,9 @@ from urllib.parse import urlsplit
 from harness.client import Client
 from harness.cluster import MIB
 from harness.gateway_group import GROUP_NAME, NBD_PORT, run_gateway_group
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER, try_write
 
 
-@expect_failure("the holder takes the close of a forwarder for that of its client")
 def test_death_of_a_forwarder_does_not_release_the_lock(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
 
@@ -27,5 +25,5 @@ def test_death_of_a_forwarder_does_not_release_the_lock(start_cluster):
         assert reader.read(0, 5) == b"owner"
 
         outcome = try_write(connect_to_member(cluster.attach("vm"), "gateway-0"), 5)
-        check_promise(outcome == "timeout", f"the write of a duplicate ended with {outcome}")
+        assert outcome == "timeout", f"the write of a duplicate ended with {outcome}"
         connect_to_member(uri, "gateway-0").write(0, b"owner")

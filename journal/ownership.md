@@ -60,6 +60,9 @@ Release 0.3.0 refused such a write of a relay by its age, which also refused val
 
 **A direct client's resend with `--shared`.** It has the bytes of a new write of the same data, on a new connection. Dropping it would lose that write.
 
+**A direct waiter that was killed** looks like one whose connection was reset, and which resends its write later. If its close ended the wait,
+the owner's next write would not fence it, and the resent write could replace that one. So its URI stays fenced.
+
 **Two direct clients of one URI** look like one client that reconnects.
 
 ## Two hangs, found by reading

@@ -59,12 +59,22 @@ surviving guest had an error, a wrong block or a hang. Neither had one in 96 mig
 did not stop `virsh`, and the guest had too little memory in use. In the very first run, libvirt refused all
 of its migrations and the script passed, so it now asserts the outcome.
 
+## Settings that outlive an attachment
+
+A rollback needs a detach, and a relay's name has the attachment's number, so a libvirt domain no longer started.
+
+| Option | Verdict |
+|---|---|
+| The volume's identifier in the URI | QEMU 7.2 refuses a query in a TCP URI, and `relay add` of 0.3.0 refuses another export name. |
+| One relay for each volume | Running domains have the old path, which a migration's destination must also serve. |
+| A rollback without a detach | A disconnected guest that has not written would continue on the changed disk. |
+| **A link, named by the serial number that the gateway or the attach reports** | Chosen. Relays keep their names. |
+
+A revoked guest would reconnect through a changed link as a new guest. So the link stays while the previous relay has the record of a
+running guest, and that relay keeps its records until then.
+
 ## Open
 
-- The socket path changes with the attachment, and the settings have no serial number. Both need a volume's
-  identifier in its URI, because `relay add` gets nothing else, and must print the same element on each
-  host. A stable path must keep one relay for the volume: a symbolic link to a new relay would let a
-  revoked guest reconnect as a new one.
 - The store does not hold the listening socket, so libvirt cannot start a domain while its relay is down.
 
 ## Wrong guesses

@@ -20,7 +20,9 @@ although it has the same fault. A holder that closed its connections would fail 
 **Cost.** During the fault, each affected thread pings all storage nodes every 1 to 4 s. If all members are isolated, waiting relays reconnect and
 resend every 10 to 40 s.
 
-**What remains.** Only a member that forwards a connection takes over. A client without a relay that is connected to the holder itself waits, as does a
-relay whose address leads only to the holder, or whose other requests still succeed at least every 10 s. A fix needs a request between gateways.
+**Since [default failover](../default-failover.md).** A relay keeps its connection, and opens a second one through another member. It probes once a
+second while requests are outstanding, so reads that succeed no longer hide `EAGAIN`.
+
+**What remains.** Only a member that forwards a connection takes over, so a client without a relay that is connected to the holder itself waits.
 
 **Tests.** Four cases of `GroupFailoverTest`, and `test_guest_leaves_a_holder_that_reaches_no_storage_node`. Its case without a relay is expected to fail.

@@ -19,5 +19,5 @@ NBD is one byte stream, so the server must store, fail or drop each write before
 |---|---|
 | 32 MiB for every volume | An outage could take 10 GiB on a gateway with 313 volumes, and its crash would stop all reads. |
 | Fail the write, or close the connection | Guests would see errors, although writes are promised to wait. |
-| The relay sends reads on a second connection | Not built: it helps no direct client, and the relay must then store the writes that precede a read. |
+| The relay sends reads on a second connection | [Built](read-behind-resent-write.md), but it helps no direct client. |
 | Keep the payloads in a file | Not built: a gateway has no disk. It is the only option that bounds the memory and keeps both promises. |

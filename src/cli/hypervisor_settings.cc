@@ -4,6 +4,7 @@
 
 #include "cli/terminal.h"
 #include "nbd/wire.h"
+#include "protocol/volume_serial.h"
 #include "relay/host.h"
 #include "relay/online_resize.h"
 #include "relay/relay_control.h"
@@ -15,6 +16,7 @@ namespace {
 // QEMU retries its first connection for this long.
 constexpr int kOpenTimeoutSeconds = 60;
 
+constexpr Duration kQueryTimeout = 10s;
 constexpr uint32_t kMaxDiskIndex = 1000;
 
 // The user under which Debian's libvirt runs QEMU.
@@ -39,8 +41,8 @@ std::string format_disk_letters(size_t index) {
 
 // The raw node lets resize_guest_disks() replace the NBD node.
 std::string format_qemu_arguments(const relay::RelayEndpoint& endpoint, size_t index,
-                                  bool is_read_only) {
-  const std::string_view access_option = is_read_only ? "read-only=on" : "discard=unmap";
+                                  const HypervisorDisk& disk) {
+  const std::string_view access_option = disk.is_read_only ? "read-only=on" : "discard=unmap";
   const std::string options = fmt::format(
       "driver=nbd,node-name=disk{}-nbd,server.type=unix,server.path={},export={},"
       "reconnect-delay={},open-timeout={},{}",
@@ -48,34 +50,27 @@ std::string format_qemu_arguments(const relay::RelayEndpoint& endpoint, size_t i
       relay::kQemuReconnectDelaySeconds, kOpenTimeoutSeconds, access_option);
   return fmt::format(
       "-blockdev {0} -blockdev driver=raw,node-name=disk{1},file=disk{1}-nbd,{2} "
-      "-device virtio-blk-pci,drive=disk{1},physical_block_size={3}",
-      relay::quote_for_shell(options), index, access_option, nbd::kPreferredBlockSize);
+      "-device virtio-blk-pci,drive=disk{1},physical_block_size={3}{4}",
+      relay::quote_for_shell(options), index, access_option, nbd::kPreferredBlockSize,
+      disk.serial.empty() ? "" : ",serial=" + disk.serial);
 }
 
 // The element has no export name, so that it is the same on every host. libvirt 9.0 cannot make
 // QEMU wait for a relay that was killed, so the error policy pauses the guest instead.
 std::string format_libvirt_disk(const relay::RelayEndpoint& endpoint, size_t index,
-                                bool is_read_only) {
+                                const HypervisorDisk& disk) {
   return fmt::format(R"(<disk type='network' device='disk'>
   <driver name='qemu' type='raw' cache='none' discard='unmap' error_policy='stop'/>
   <source protocol='nbd'>
     <host transport='unix' socket='{}'/>
   </source>
   <blockio physical_block_size='{}'/>
-  <target dev='vd{}' bus='virtio'/>{}
+  <target dev='vd{}' bus='virtio'/>{}{}
 </disk>)",
                      escape_xml_attribute(endpoint.socket_path), nbd::kPreferredBlockSize,
-                     format_disk_letters(index), is_read_only ? "\n  <readonly/>" : "");
-}
-
-bool detect_read_only(const std::string& uri, const std::string& authority_certificate) {
-  const Result<bool> is_read_only = relay::query_read_only_flag(uri, authority_certificate);
-  if (!is_read_only) {
-    print_notice(fmt::format(
-        "The settings assume a writable URI, because its gateway did not confirm its flags: {}.",
-        is_read_only.error()));
-  }
-  return is_read_only.value_or(false);
+                     format_disk_letters(index),
+                     disk.serial.empty() ? "" : fmt::format("\n  <serial>{}</serial>", disk.serial),
+                     disk.is_read_only ? "\n  <readonly/>" : "");
 }
 
 }  // namespace
@@ -88,6 +83,27 @@ Status validate_relay_uri(const std::string& text, const std::string& authority_
                       "an nbds:// URI needs --authority with the cluster's authority.crt");
   }
   return {};
+}
+
+Result<std::vector<HypervisorDisk>> query_disks(const std::vector<std::string>& uris,
+                                                const std::string& authority_certificate) {
+  for (const std::string& uri : uris) {
+    RETURN_IF_ERROR(validate_relay_uri(uri, authority_certificate));
+  }
+  std::vector<HypervisorDisk> disks;
+  for (const std::string& uri : uris) {
+    HypervisorDisk& disk = disks.emplace_back(HypervisorDisk{uri});
+    if (const auto info = relay::query_export(uri, authority_certificate, kQueryTimeout)) {
+      disk.is_read_only = (info->descriptor.flags & nbd::kExportReadOnly) != 0;
+      disk.serial = is_volume_serial(info->serial) ? info->serial : "";
+    } else {
+      print_notice(fmt::format(
+          "The settings assume a writable URI, lack a serial number and end with the attachment, "
+          "because its gateway did not confirm its flags: {}.",
+          info.error()));
+    }
+  }
+  return disks;
 }
 
 void add_hypervisor_options(Command& command, HypervisorArguments& arguments) {
@@ -125,27 +141,36 @@ Result<HypervisorSettings> HypervisorSettings::create(const GlobalOptions& optio
   return settings;
 }
 
-Status HypervisorSettings::start_relays_and_print(const std::vector<std::string>& uris,
-                                                  const std::string& authority_certificate,
-                                                  std::optional<bool> is_read_only) const {
-  for (const std::string& uri : uris) {
-    RETURN_IF_ERROR(validate_relay_uri(uri, authority_certificate));
-  }
-  std::vector<bool> read_only_flags(uris.size());
-  for (size_t index = 0; index < uris.size(); ++index) {
-    read_only_flags[index] =
-        is_read_only ? *is_read_only : detect_read_only(uris[index], authority_certificate);
+Status HypervisorSettings::start_relays_and_print(const std::vector<HypervisorDisk>& disks,
+                                                  const std::string& authority_certificate) const {
+  for (const HypervisorDisk& disk : disks) {
+    RETURN_IF_ERROR(validate_relay_uri(disk.uri, authority_certificate));
   }
   ASSIGN_OR_RETURN(const FileDescriptor lock, relay::lock_relay_directory());
-  std::vector<std::string> disks;
-  for (size_t index = 0; index < uris.size(); ++index) {
-    ASSIGN_OR_RETURN(const auto endpoint,
-                     relay::add_relay_uri(uris[index], read_only_flags[index],
-                                          authority_certificate, socket_owner_));
-    disks.push_back((is_for_libvirt_ ? format_libvirt_disk : format_qemu_arguments)(
-        endpoint, first_disk_index_ + index, read_only_flags[index]));
+  std::vector<std::string> settings;
+  for (const HypervisorDisk& disk : disks) {
+    ASSIGN_OR_RETURN(const nbd::Uri uri, nbd::parse_uri(disk.uri));
+    ASSIGN_OR_RETURN(const auto relay, relay::Relay::from_uri(uri, disk.is_read_only));
+    ASSIGN_OR_RETURN(auto endpoint,
+                     add_uri_to_relay(relay, disk.uri, authority_certificate, socket_owner_));
+    if (!disk.failover_addresses.empty()) {
+      relay.store_known_gateways(disk.failover_addresses);
+    }
+    // Any format creates the link, because a domain may migrate to this host.
+    if (!disk.serial.empty()) {
+      const Result<std::string> link_path =
+          link_volume_socket(relay, disk.serial, disk.is_read_only);
+      if (is_for_libvirt_ && link_path) {
+        endpoint.socket_path = *link_path;
+      } else if (is_for_libvirt_) {
+        print_notice(fmt::format("The element ends with the attachment: {}.", link_path.error()));
+      }
+    }
+    const size_t index = first_disk_index_ + settings.size();
+    settings.push_back(
+        (is_for_libvirt_ ? format_libvirt_disk : format_qemu_arguments)(endpoint, index, disk));
   }
-  print_line(fmt::format("{}", fmt::join(disks, "\n")));
+  print_line(fmt::format("{}", fmt::join(settings, "\n")));
   return {};
 }
 

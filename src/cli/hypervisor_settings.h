@@ -22,18 +22,27 @@ void add_hypervisor_options(Command& command, HypervisorArguments& arguments);
 // Fails unless a relay can serve the URI `text`.
 Status validate_relay_uri(const std::string& text, const std::string& authority_certificate);
 
+struct HypervisorDisk {
+  std::string uri;
+  bool is_read_only = false;
+  std::string serial;                           // May be empty.
+  std::vector<std::string> failover_addresses;  // In case the URI's gateway is down.
+};
+
+// Asks the gateway of each URI, and prints a notice for one that does not answer.
+Result<std::vector<HypervisorDisk>> query_disks(const std::vector<std::string>& uris,
+                                                const std::string& authority_certificate);
+
 class HypervisorSettings {
  public:
   // Fails unless `arguments` name the format qemu or libvirt, and a user that can own a socket.
   static Result<HypervisorSettings> create(const GlobalOptions& options,
                                            const HypervisorArguments& arguments);
 
-  // Makes the relays of this host serve `uris`, and prints for each a line of QEMU arguments,
-  // quoted for a shell, or a <disk> element. `authority_certificate` verifies TLS gateways. Without
-  // `is_read_only`, it asks the gateway of each URI.
-  Status start_relays_and_print(const std::vector<std::string>& uris,
-                                const std::string& authority_certificate,
-                                std::optional<bool> is_read_only = {}) const;
+  // Makes the relays of this host serve `disks`, and prints for each a line of QEMU arguments,
+  // quoted for a shell, or a <disk> element. `authority_certificate` verifies TLS gateways.
+  Status start_relays_and_print(const std::vector<HypervisorDisk>& disks,
+                                const std::string& authority_certificate) const;
 
  private:
   bool is_for_libvirt_ = false;

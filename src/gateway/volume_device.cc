@@ -7,6 +7,7 @@
 #include "gateway/epoch_confirmation.h"
 #include "nbd/wire.h"
 #include "protocol/gateway_group.h"
+#include "protocol/volume_serial.h"
 #include "runtime/background_yield.h"
 
 namespace caldera {
@@ -35,6 +36,10 @@ VolumeDevice::VolumeDevice(std::shared_ptr<OpenVolume> open_volume, ClientId cli
             .disk = open_volume_->activity.disk},
       reader_(open_volume_->volume, client, info_.size_bytes / kBlockSize) {
   connection_->instance.client = client;
+  if (!description.clients().empty() && !description.has_snapshot_version()) {
+    info_.serial = format_volume_serial(
+        open_volume_->volume.get_map_context().io.cluster.get_cluster_uuid(), description.volume());
+  }
   if (open_volume_->lock.has_multiple_guests()) {
     info_.description += nbd::kMultipleGuestsSuffix;
   } else if (!open_volume_->volume.check_not_fenced({client})) {

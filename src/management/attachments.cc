@@ -10,6 +10,7 @@
 #include "management/usage_guards.h"
 #include "protocol/client_tag.h"
 #include "protocol/gateway_group.h"
+#include "protocol/volume_serial.h"
 
 namespace caldera::management {
 namespace {
@@ -18,6 +19,8 @@ struct NbdEndpoint {
   std::string address;
   bool requires_tls = false;
   std::string rpc_address;  // Empty for a gateway group.
+  std::string failover_group;
+  bool is_up = false;
 };
 
 struct Gateways {
@@ -48,7 +51,8 @@ Task<Result<Gateways>> load_gateways(Context context) {
     const proto::ServiceHeartbeatRequest& gateway = service.registration();
     if (gateway.role() == proto::ServiceHeartbeatRequest::ROLE_GATEWAY) {
       gateways.endpoints[gateway.name()] = {gateway.nbd_address(), gateway.requires_nbd_tls(),
-                                            gateway.rpc_address()};
+                                            gateway.rpc_address(), get_failover_group(gateway),
+                                            service.is_up()};
     }
     if (!gateway.group().empty()) {
       gateways.endpoints.try_emplace(gateway.group(), gateway.group_address(),
@@ -228,6 +232,22 @@ std::string format_uri(const NbdEndpoint& endpoint, std::string_view export_name
                            export_name);
 }
 
+std::vector<std::string> list_failover_addresses(const Gateways& gateways,
+                                                 const std::string& name) {
+  constexpr size_t kMaxAddressCount = 8;
+  const std::string& group = gateways.endpoints.at(name).failover_group;
+  std::vector<std::string> addresses;
+  for (const auto& [other_name, other] : gateways.endpoints) {
+    if (!is_default_group(group) || addresses.size() == kMaxAddressCount) {
+      break;
+    }
+    if (other.is_up && other.failover_group == group && other_name != name) {
+      addresses.push_back(other.address);
+    }
+  }
+  return addresses;
+}
+
 Task<Result<std::vector<Attachment>>> attach_targets(Context context, const Targets& targets,
                                                      std::vector<ExistingAttachment> existing,
                                                      AttachOptions options) {
@@ -265,6 +285,15 @@ Task<Result<std::vector<Attachment>>> attach_targets(Context context, const Targ
         attachments[index].client = get_client_number(ClientId(result.client()));
         if (result.has_owner()) {
           attachments[index].owner = ClientId(result.owner());
+        }
+        if (context.cluster.get_format_version() >= kFormatVersion4) {
+          const proto::Target& target = targets[index].id;
+          attachments[index].serial =
+              target.snapshot().empty()
+                  ? format_volume_serial(context.cluster.get_cluster_uuid(), target.volume())
+                  : "";
+          attachments[index].failover_addresses =
+              list_failover_addresses(gateways, result.gateway());
         }
         attachments[index].uri =
             format_uri(gateways.endpoints.at(result.gateway()),

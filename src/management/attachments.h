@@ -30,6 +30,9 @@ struct Attachment {
   std::optional<ClientId> owner;  // The client for whose close the writes of `client` would wait.
   Status reachability;            // Of `gateway`, from `AttachOptions::client_network`.
   AttachmentId id;
+  // These are set from format version 4.
+  std::string serial;                           // Empty for a snapshot.
+  std::vector<std::string> failover_addresses;  // Of some running gateways of its default group.
 };
 
 // Returns the attachments in argument order. Each attach makes a new client, with its own URI.

@@ -21,6 +21,7 @@ namespace caldera::nbd {
 
 struct DeviceInfo {
   std::string description;
+  std::string serial;  // May be empty.
   uint64_t size_bytes = 0;
   bool is_read_only = false;
   bool allows_multiple_connections = false;

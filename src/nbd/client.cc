@@ -40,6 +40,8 @@ Task<Result<ExportInfo>> negotiate(Stream& stream, Handshake handshake) {
       info.descriptor = load_record<ExportDescriptor>(content);
     } else if (type == InfoType::kDescription) {
       info.description = to_string_view(content);
+    } else if (type == InfoType::kSerial) {
+      info.serial = to_string_view(content);
     } else if (type == InfoType::kRoute) {
       info.route = decode_route(to_string_view(content));
     }
@@ -87,8 +89,9 @@ Task<Result<std::unique_ptr<Client>>> Client::open_export(std::unique_ptr<Stream
 Task<Result<ExportInfo>> Client::query_export(Network& network, Uri uri, TlsStarter start_tls) {
   CO_ASSIGN_OR_RETURN(const auto stream,
                       co_await connect_to_uri(network, uri, std::move(start_tls)));
-  co_return co_await negotiate(*stream,
-                               {.export_name = uri.export_name, .pending_option = Option::kInfo});
+  co_return co_await negotiate(*stream, {.export_name = uri.export_name,
+                                         .pending_option = Option::kInfo,
+                                         .is_serial_requested = true});
 }
 
 Client::Client(std::unique_ptr<Stream> stream, ExportInfo info)

@@ -22,6 +22,7 @@ struct ExportInfo {
   ExportDescriptor descriptor{};
   std::string description;
   std::optional<Route> route;
+  std::string serial;  // Only from query_export().
 };
 
 // A connection to any NBD server, with any number of requests in flight. It does not reconnect.

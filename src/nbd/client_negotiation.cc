@@ -38,6 +38,9 @@ std::string encode_export_request(const Handshake& handshake) {
   if (handshake.is_route_requested) {
     append_record(info_types, BigUint16(std::to_underlying(InfoType::kRoute)));
   }
+  if (handshake.is_serial_requested) {
+    append_record(info_types, BigUint16(std::to_underlying(InfoType::kSerial)));
+  }
   std::string payload;
   append_record(payload, BigUint32(handshake.export_name.size()));
   payload += handshake.export_name;

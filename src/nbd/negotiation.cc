@@ -69,13 +69,14 @@ bool parse_export_request(std::string_view payload, Handshake& handshake) {
   PayloadParser parser(payload);
   handshake.export_name = parser.take_string();
   handshake.is_description_requested = handshake.is_liveness_requested =
-      handshake.is_route_requested = false;
+      handshake.is_serial_requested = handshake.is_route_requested = false;
   const uint16_t request_count = parser.take_integer<BigUint16>();
   for (uint16_t index = 0; index < request_count && parser.is_valid(); ++index) {
     const auto type = static_cast<InfoType>(parser.take_integer<BigUint16>().value());
     handshake.is_description_requested |= type == InfoType::kDescription;
     handshake.is_liveness_requested |= type == InfoType::kLiveness;
     handshake.is_route_requested |= type == InfoType::kRoute;
+    handshake.is_serial_requested |= type == InfoType::kSerial;
   }
   return parser.is_complete();
 }
@@ -270,6 +271,9 @@ void accept_export(Stream& stream, const Handshake& handshake, const BlockDevice
   if (handshake.is_description_requested && !info.description.empty()) {
     send_info(stream, option, InfoType::kDescription,
               to_bytes(info.description.substr(0, kMaxStringLength)));
+  }
+  if (handshake.is_serial_requested && !info.serial.empty()) {
+    send_info(stream, option, InfoType::kSerial, to_bytes(info.serial));
   }
   if (std::optional<Route> route =
           handshake.is_route_requested ? device.get_route() : std::nullopt) {

@@ -10,6 +10,9 @@ namespace {
 
 constexpr Backoff kReconnectBackoff{.min_delay = 50ms, .max_delay = 1s};
 constexpr Duration kProbeInterval = 200ms;
+// Applies while some requests are answered, because others may wait for good.
+constexpr Duration kBusyProbeInterval = 1s;
+constexpr Duration kBlockedProbeAge = 1s;
 
 // After this time without a reply, a second connection is opened through another gateway, which
 // takes over only if the holder's read lease has expired.
@@ -28,12 +31,6 @@ constexpr Duration kSilenceTimeoutResetPeriod = 10min;
 // Requests wait this long for a connection to the holder before they use a forwarded one.
 constexpr Duration kHolderConnectTimeout = 200ms;
 constexpr Backoff kRouteRefreshBackoff{.min_delay = 2s, .max_delay = 5min};
-
-// A gateway answers a flush at once, even while other requests wait for the cluster. EAGAIN counts
-// as silence, because another member of its group may be able to serve them.
-Task<> send_probe(std::shared_ptr<Client> connection) {
-  std::ignore = co_await connection->call(Command::kFlush, 0, 0);
-}
 
 // Sends `id`, and replaces it with the reply. Release 0.2.0 lacks these commands.
 Task<Status> exchange_identifier(Client& client, Command command, uint64_t& id) {
@@ -68,8 +65,8 @@ Result<Buffer> to_retry_result(Result<Buffer> result) {
 
 ReconnectingClient::ReconnectingClient(Network& network, Uri uri, TlsStarter start_tls,
                                        ConnectTimeouts timeouts, GuestOptions guest)
-    : connector_(network, std::move(uri), std::move(start_tls), guest.queries_allocation,
-                 guest.gateways),
+    : connector_(network, std::move(uri), std::move(start_tls),
+                 guest.purpose == ClientPurpose::kBlockStatus, guest.gateways),
       reconnection_timeout_(timeouts.reconnection),
       guest_(std::move(guest)),
       connect_deadline_(get_time() + timeouts.first_connection) {
@@ -271,7 +268,7 @@ Task<Status> ReconnectingClient::prepare_connection(Client& client) {
     CO_RETURN_IF_ERROR(co_await identify_instance(client, *guest_.instance_id));
   }
   const uint16_t flags = client.get_descriptor().flags;
-  if (guest_.queries_allocation || (flags & kExportCanMultiConn) == 0 ||
+  if (guest_.purpose != ClientPurpose::kAllRequests || (flags & kExportCanMultiConn) == 0 ||
       (flags & kExportReadOnly) != 0) {
     co_return Status();
   }
@@ -299,7 +296,8 @@ void ReconnectingClient::drop_connection(const Error& error) {
   connector_.record_error(error.message);
   connect_deadline_ = reconnection_timeout_ ? get_time() + *reconnection_timeout_ : Instant::max();
   ++dropped_connection_count_;
-  silence_ = {};
+  silence_ = probe_age_ = {};
+  is_server_isolated_ = false;
   std::exchange(connection_, {}).client->abort(error.message);
 }
 
@@ -335,13 +333,29 @@ void ReconnectingClient::record_silence_timeout() {
   silence_reset_time_ = get_time() + kSilenceTimeoutResetPeriod;
 }
 
+bool ReconnectingClient::is_blocked_by_writes() const {
+  return probe_age_ >= kBlockedProbeAge && !modifications_.empty();
+}
+
+// A gateway answers a flush at once, even while other requests wait for the cluster. It answers
+// EAGAIN if another member of its group may be able to serve them.
+Task<> ReconnectingClient::send_probe() {
+  const std::shared_ptr<Client> connection = connection_.client;
+  const Result<Buffer> reply = co_await connection->call(Command::kFlush, 0, 0);
+  if (connection == connection_.client) {
+    is_server_isolated_ = has_error(reply, ErrorCode::kBusy);
+    probe_age_ = {};
+  }
+}
+
 // It counts intervals instead of reading the clock, so that a pause of this process is not silence.
 Task<> ReconnectingClient::detect_silence() {
   TaskScope probes;
   TaskScope search;
-  Duration time_without_reply{};
+  Duration suspicion{};
+  Instant next_busy_probe_time = get_time() + kBusyProbeInterval;
   for (Client::Progress previous;;) {
-    if (!previous.has_unanswered_requests && !previous.is_retry_requested) {
+    if (!previous.has_unanswered_requests && !previous.is_retry_requested && !is_server_isolated_) {
       co_await request_sent_.wait();  // An idle client sets no timer.
     }
     const uint64_t drop_count = dropped_connection_count_;
@@ -358,7 +372,8 @@ Task<> ReconnectingClient::detect_silence() {
     const bool is_silent =
         lacks_reply && !has_answered_probe && current.queued_bytes >= previous.queued_bytes;
     previous = current;
-    time_without_reply = lacks_reply ? time_without_reply + kProbeInterval : Duration();
+    suspicion = lacks_reply || is_server_isolated_ ? suspicion + kProbeInterval : Duration();
+    probe_age_ += probes.empty() || lacks_reply ? Duration() : kProbeInterval;
     silence_ = is_silent ? silence_ + kProbeInterval : Duration();
     if (get_time() >= silence_reset_time_) {
       silence_timeout_count_ = 0;
@@ -370,11 +385,14 @@ Task<> ReconnectingClient::detect_silence() {
       }
       connector_.skip_address();
       record_silence_timeout();
-      time_without_reply = {};
-    } else if (lacks_reply && probes.empty()) {
-      probes.spawn(send_probe(connection_.client));
+      suspicion = {};
+    } else if (probes.empty() &&
+               (lacks_reply || is_server_isolated_ ||
+                (current.has_unanswered_requests && get_time() >= next_busy_probe_time))) {
+      next_busy_probe_time = get_time() + kBusyProbeInterval;
+      probes.spawn(send_probe());
     }
-    if (time_without_reply < kSuspicionDelay) {
+    if (suspicion < kSuspicionDelay) {
       search.cancel_all();
     } else if (search.empty() && connector_.can_fail_over(connection_)) {
       search.spawn(find_replacement());

@@ -22,6 +22,9 @@ constexpr uint64_t make_write_cookie(uint64_t sequence, uint64_t slot) {
   return kMinExplicitCookie + sequence * WriteId::kSlotCount + slot;
 }
 
+// The commands that a client supports.
+enum class ClientPurpose { kAllRequests, kReads, kBlockStatus };
+
 // For a client that acts on behalf of a relay's guest.
 struct GuestOptions {
   std::optional<uint64_t> instance_id;  // Each connection sends it in Command::kIdentifyInstance.
@@ -29,7 +32,7 @@ struct GuestOptions {
   std::optional<KnownGateways> gateways;
   // Once it returns true, a modification or an acquisition fails with kIo instead of being sent.
   std::function<bool()> has_closed;
-  bool queries_allocation = false;  // The client then supports only Command::kBlockStatus.
+  ClientPurpose purpose = ClientPurpose::kAllRequests;
 
   // For a client of a shared disk that continues the modifications of an earlier process.
   SenderIds sender;
@@ -61,6 +64,9 @@ class ReconnectingClient {
 
   // As of the last connection.
   bool has_multiple_guests() const { return description_.ends_with(kMultipleGuestsSuffix); }
+
+  // Whether the server sends heartbeats, but has stopped reading behind a modification.
+  bool is_blocked_by_writes() const;
 
   // Precedes every modification that has not been sent yet.
   uint64_t get_base_version() const { return base_version_; }
@@ -111,6 +117,7 @@ class ReconnectingClient {
   void drop_connection(const Error& error);
   void replace_connection(Connector::Connection replacement, std::string reason);
   Task<> follow_holder();
+  Task<> send_probe();
   Task<> detect_silence();
   Task<> find_replacement();
   void record_silence_timeout();
@@ -133,7 +140,9 @@ class ReconnectingClient {
   Semaphore connect_lock_{1};
   Instant connect_deadline_;
   Instant next_attempt_time_;
-  Duration silence_{};  // Of `connection_`, which has neither replied nor accepted any data.
+  Duration silence_{};    // Of `connection_`, which has neither replied nor accepted any data.
+  Duration probe_age_{};  // Of a probe that is unanswered, although other replies arrive.
+  bool is_server_isolated_ = false;  // The last probe has got EAGAIN.
   size_t silence_timeout_count_ = 0;
   Instant silence_reset_time_;
   WaitQueue request_sent_;

@@ -73,6 +73,7 @@ enum class InfoType : uint16_t {
   kBlockSize = 3,
   kLiveness = 0x4343,  // An extension without a reply: see Extensions::has_liveness_reports.
   kRoute = 0x4344,     // An extension: see route.h. Its client identifies an instance.
+  kSerial = 0x4345,    // An extension: DeviceInfo::serial.
 };
 
 // Flags of an ExportDescriptor.

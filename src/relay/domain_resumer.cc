@@ -1,6 +1,7 @@
 #include "relay/domain_resumer.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <sstream>
 
 #include "base/log.h"
@@ -18,13 +19,23 @@ Result<std::string> run_virsh(std::vector<std::string> arguments) {
   return run_program(arguments);
 }
 
-// Returns the UUIDs of the active domains that use `socket_path`.
-Result<std::vector<std::string>> find_domains(const std::string& socket_path) {
+// Returns the domain's XML, with the socket of `relay` in place of the link to it.
+Result<std::string> dump_domain(const std::string& uuid, const Relay& relay) {
+  ASSIGN_OR_RETURN(std::string xml, run_virsh({"dumpxml", "--domain", uuid}));
+  if (const std::string link_path = relay.find_volume_link(); !link_path.empty()) {
+    boost::replace_all(xml, link_path, relay.get_socket_path().string());
+  }
+  return xml;
+}
+
+// Returns the UUIDs of the active domains that use `relay`.
+Result<std::vector<std::string>> find_domains(const Relay& relay) {
+  const std::string socket_path = relay.get_socket_path();
   ASSIGN_OR_RETURN(const std::string list, run_virsh({"list", "--uuid"}));
   std::vector<std::string> uuids;
   std::istringstream lines(list);
   for (std::string uuid; lines >> uuid;) {
-    ASSIGN_OR_RETURN(const std::string xml, run_virsh({"dumpxml", "--domain", uuid}));
+    ASSIGN_OR_RETURN(const std::string xml, dump_domain(uuid, relay));
     if (xml.contains(socket_path)) {
       uuids.push_back(uuid);
     }
@@ -32,10 +43,11 @@ Result<std::vector<std::string>> find_domains(const std::string& socket_path) {
   return uuids;
 }
 
-// Whether the domain has an I/O error only on other disks than those of `socket_path`.
-Result<bool> is_paused_by_other_disk(const std::string& uuid, const std::string& socket_path) {
-  ASSIGN_OR_RETURN(const std::string xml, run_virsh({"dumpxml", "--domain", uuid}));
+// Whether the domain has an I/O error only on other disks than those of `relay`.
+Result<bool> is_paused_by_other_disk(const std::string& uuid, const Relay& relay) {
+  ASSIGN_OR_RETURN(const std::string xml, dump_domain(uuid, relay));
   ASSIGN_OR_RETURN(const std::string errors, run_virsh({"domblkerror", "--domain", uuid}));
+  const std::string socket_path = relay.get_socket_path();
   for (size_t offset = xml.find(socket_path); offset != std::string::npos;
        offset = xml.find(socket_path, offset + 1)) {
     const size_t start = xml.find('\'', xml.find("<target dev=", offset)) + 1;
@@ -46,10 +58,10 @@ Result<bool> is_paused_by_other_disk(const std::string& uuid, const std::string&
   return xml.contains(socket_path) && errors.contains(':');
 }
 
-Status resume_after_io_error(const std::string& uuid, const std::string& socket_path) {
+Status resume_after_io_error(const std::string& uuid, const Relay& relay) {
   ASSIGN_OR_RETURN(const std::string state, run_virsh({"domstate", "--reason", "--domain", uuid}));
   if (state.starts_with("paused (I/O error)") &&
-      !is_paused_by_other_disk(uuid, socket_path).value_or(false)) {
+      !is_paused_by_other_disk(uuid, relay).value_or(false)) {
     RETURN_IF_ERROR(run_virsh({"resume", "--domain", uuid}));
     log_info("libvirt domain resumed", {{"uuid", uuid}});
   }
@@ -57,11 +69,11 @@ Status resume_after_io_error(const std::string& uuid, const std::string& socket_
 }
 
 // A call of virsh fails while libvirtd is down, or after a domain has stopped.
-void resume_until_reconnection(const std::stop_token& stop_token, const std::string& socket_path,
+void resume_until_reconnection(const std::stop_token& stop_token, const Relay& relay,
                                const std::atomic<bool>& has_reconnected) {
-  Result<std::vector<std::string>> uuids = find_domains(socket_path);
+  Result<std::vector<std::string>> uuids = find_domains(relay);
   const auto poll_domain = [&](const std::string& uuid) {
-    return resume_after_io_error(uuid, socket_path).has_value();
+    return resume_after_io_error(uuid, relay).has_value();
   };
   for (int count = 0; count < kPollCountAfterReconnection && !stop_token.stop_requested() &&
                       !(uuids && uuids->empty());) {
@@ -69,14 +81,14 @@ void resume_until_reconnection(const std::stop_token& stop_token, const std::str
     count += has_succeeded && has_reconnected ? 1 : 0;
     std::this_thread::sleep_for(kPollInterval);
     if (!has_succeeded) {
-      uuids = find_domains(socket_path);
+      uuids = find_domains(relay);
     }
   }
 }
 
 }  // namespace
 
-DomainResumer::DomainResumer(const std::string& socket_path)
-    : thread_(resume_until_reconnection, socket_path, std::cref(has_reconnected_)) {}
+DomainResumer::DomainResumer(const Relay& relay)
+    : thread_(resume_until_reconnection, relay, std::cref(has_reconnected_)) {}
 
 }  // namespace caldera::relay

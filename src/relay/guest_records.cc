@@ -125,6 +125,10 @@ bool has_connected_guest(const Relay& relay) {
   });
 }
 
+bool has_running_guest(const Relay& relay) {
+  return has_guest(relay, std::bind_front(may_be_running, relay));
+}
+
 bool has_unreleased_guest(const Relay& relay) {
   return has_guest(relay, &GuestRecord::has_requested_ownership);
 }
@@ -136,7 +140,7 @@ void remove_relay_files(const Relay& relay) {
   for (const Relay& removed : Relay::list_all(kRemovedConfigExtension)) {
     if (is_present(removed.get_config_path())) {
       std::filesystem::remove(removed.get_removed_config_path(), error);
-    } else if (!has_guest(removed, std::bind_front(may_be_running, removed)) &&
+    } else if (!has_running_guest(removed) &&
                (removed.name != relay.name || !has_unreleased_guest(removed))) {
       removed.remove_files();
     }

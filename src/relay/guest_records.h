@@ -45,6 +45,9 @@ Status store_guests(const Relay& relay, const GuestRecords& guests);
 // Whether a process that may be running is connected to `relay`, or was when that was killed.
 bool has_connected_guest(const Relay& relay);
 
+// Whether a guest of `relay` may be running, with or without a connection.
+bool has_running_guest(const Relay& relay);
+
 // Whether a guest of `relay` may own its volume.
 bool has_unreleased_guest(const Relay& relay);
 

@@ -60,7 +60,7 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
   }
 
   Task<Status> connect_to_gateway() {
-    CO_ASSIGN_OR_RETURN(client_, co_await open_client(/*queries_allocation=*/false));
+    CO_ASSIGN_OR_RETURN(client_, co_await open_client(nbd::ClientPurpose::kAllRequests));
     info_ = {.size_bytes = client_->get_size(),
              .is_read_only = client_->has_flag(nbd::kExportReadOnly),
              .allows_multiple_connections = client_->has_flag(nbd::kExportCanMultiConn)};
@@ -131,14 +131,8 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
 
   Task<Result<std::vector<nbd::AllocationExtent>>> get_allocation(uint64_t offset,
                                                                   uint64_t length) override {
-    if (const Semaphore::Permit lock = co_await allocation_client_lock_.acquire();
-        !allocation_client_) {
-      Result<std::unique_ptr<nbd::ReconnectingClient>> client;
-      do {
-        client = co_await open_client(/*queries_allocation=*/true);
-      } while (has_error(client, ErrorCode::kUnavailable));
-      CO_ASSIGN_OR_RETURN(allocation_client_, std::move(client));
-    }
+    CO_RETURN_IF_ERROR(
+        co_await ensure_client(allocation_client_, nbd::ClientPurpose::kBlockStatus));
     CO_ASSIGN_OR_RETURN(const Buffer reply, co_await allocation_client_->call(
                                                 nbd::Command::kBlockStatus, offset, length));
     std::vector<nbd::AllocationExtent> extents;
@@ -154,13 +148,25 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
   }
 
  private:
-  Task<Result<std::unique_ptr<nbd::ReconnectingClient>>> open_client(bool queries_allocation) {
+  Task<Status> ensure_client(std::unique_ptr<nbd::ReconnectingClient>& client,
+                             nbd::ClientPurpose purpose) {
+    const Semaphore::Permit lock = co_await additional_client_lock_.acquire();
+    while (!client) {
+      if (auto result = co_await open_client(purpose);
+          !has_error(result, ErrorCode::kUnavailable)) {
+        CO_ASSIGN_OR_RETURN(client, std::move(result));
+      }
+    }
+    co_return Status();
+  }
+
+  Task<Result<std::unique_ptr<nbd::ReconnectingClient>>> open_client(nbd::ClientPurpose purpose) {
     CO_ASSIGN_OR_RETURN(const RelayTarget target, relay_.find_target_(guest_->export_name));
     nbd::GuestOptions options{
         .instance_id = guest_->instance_id,
         .gateways = target.gateways,
         .has_closed = std::bind_front(&GuestDevice::has_peer_closed, this),
-        .queries_allocation = queries_allocation,
+        .purpose = purpose,
         .sender = sender_,
         .store_sender = std::bind_front(&GuestDevice::store_sender, this),
         .get_min_base_version = std::bind_front(&GuestDevice::get_min_base_version, this)};
@@ -204,10 +210,35 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
     }
   }
 
+  // A gateway does not reach a read behind writes for which it has no memory. Such a read is
+  // repeated on a connection without writes.
   Task<> run_read(nbd::Operation operation) {
-    Result<Buffer> data =
-        co_await client_->call(nbd::Command::kRead, operation.get_offset(), operation.get_length());
-    data ? operation.complete_read({&*data, 1}) : operation.fail(data.error());
+    const uint64_t offset = operation.get_offset();
+    const uint32_t length = operation.get_length();
+    std::optional<Result<Buffer>> data;
+    TaskScope reads;
+    if (!client_->is_blocked_by_writes()) {
+      reads.spawn(store_result(client_->call(nbd::Command::kRead, offset, length), data));
+    }
+    while (!data && !client_->is_blocked_by_writes()) {
+      co_await reads.wait_for_next(get_time() + kRetryDelay);
+    }
+    if (!data) {
+      reads.spawn(store_result(read_on_second_connection(offset, length), data));
+    }
+    while (!data) {
+      co_await reads.wait_for_next();
+    }
+    reads.cancel_all();
+    *data ? operation.complete_read({&**data, 1}) : operation.fail(data->error());
+  }
+
+  Task<Result<Buffer>> read_on_second_connection(uint64_t offset, uint32_t length) {
+    CO_RETURN_IF_ERROR(co_await ensure_client(read_client_, nbd::ClientPurpose::kReads));
+    // It lacks the later growth of a mapped device.
+    nbd::ReconnectingClient& client =
+        offset + length <= read_client_->get_size() ? *read_client_ : *client_;
+    co_return co_await client.call(nbd::Command::kRead, offset, length);
   }
 
   Task<> run_write(nbd::Operation operation, Buffer data) {
@@ -283,7 +314,8 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
   std::unique_ptr<nbd::ReconnectingClient> client_;
   // BLOCK_STATUS needs structured replies, which exclude the extensions for shared disks.
   std::unique_ptr<nbd::ReconnectingClient> allocation_client_;
-  Semaphore allocation_client_lock_{1};
+  std::unique_ptr<nbd::ReconnectingClient> read_client_;
+  Semaphore additional_client_lock_{1};
   Semaphore ownership_lock_{1};
   nbd::DeviceInfo info_;
   bool is_transmitting_ = false;
@@ -367,15 +399,29 @@ Task<> RelayServer::wait_for_releases(Instant deadline) {
 
 Task<Result<std::unique_ptr<nbd::BlockDevice>>> RelayServer::open_device(ProcessId process,
                                                                          std::string export_name) {
-  CO_ASSIGN_OR_RETURN(const auto guest, find_or_add_guest(process, export_name));
-  auto device = std::make_unique<GuestDevice>(*this, guest);
-  CO_RETURN_IF_ERROR(co_await device->connect_to_gateway());
-  CO_RETURN_IF_ERROR(device->check_new_connection());
-  co_return device;
+  const bool uses_default_export = export_name.empty();
+  while (true) {
+    const uint64_t new_instance_id = state_.next_instance_id;
+    CO_ASSIGN_OR_RETURN(const auto guest,
+                        find_or_add_guest(process, export_name, uses_default_export));
+    auto device = std::make_unique<GuestDevice>(*this, guest);
+    const Status status = co_await device->connect_to_gateway();
+    if (status) {
+      CO_RETURN_IF_ERROR(device->check_new_connection());
+      co_return device;
+    }
+    // Only a new guest passes over a revoked URI. A running one must stay revoked.
+    export_name = find_target_(guest->export_name).value_or(RelayTarget()).previous_export_name;
+    if (!has_error(status, ErrorCode::kPermissionDenied) || !uses_default_export ||
+        guest->instance_id != new_instance_id || export_name.empty()) {
+      co_return std::unexpected(status.error());
+    }
+  }
 }
 
 Result<RelayServer::Guest> RelayServer::find_or_add_guest(const ProcessId& process,
-                                                          const std::string& export_name) {
+                                                          const std::string& export_name,
+                                                          bool uses_default_export) {
   const auto find_guest = [&](auto predicate) {
     return std::ranges::find_if(state_.guests, [&](const GuestRecord& guest) {
       return !guest.is_closed && guest.process.is_same_process(process) && predicate(guest);
@@ -405,7 +451,7 @@ Result<RelayServer::Guest> RelayServer::find_or_add_guest(const ProcessId& proce
                                          .process = process,
                                          .export_name = target.local_export_name});
   }
-  guest->uses_default_export |= export_name.empty();
+  guest->uses_default_export |= uses_default_export;
   return guest;
 }
 

@@ -14,6 +14,7 @@ struct RelayTarget {
   TlsStarter start_tls;           // Required if `uri` uses TLS.
   std::string local_export_name;  // Always selects this target, unlike the empty name.
   nbd::KnownGateways gateways;
+  std::string previous_export_name;  // Of the target that was added before it, if there is one.
 };
 
 // Returns the target for the export name that the local client has asked for.
@@ -71,7 +72,8 @@ class RelayServer {
   Task<Result<std::unique_ptr<nbd::BlockDevice>>> open_device(ProcessId process,
                                                               std::string export_name);
   // Returns the open guest of `process` for `export_name`, which it adds if there is none.
-  Result<Guest> find_or_add_guest(const ProcessId& process, const std::string& export_name);
+  Result<Guest> find_or_add_guest(const ProcessId& process, const std::string& export_name,
+                                  bool uses_default_export);
   // Stores `guest`, and releases it if it can have no further connection.
   void update_guest(Guest guest);
   Task<> release_guest(Guest guest);

@@ -18,7 +18,6 @@ namespace {
 
 constexpr Duration kStartTimeout = 60s;
 constexpr Duration kStopTimeout = 5s;
-constexpr Duration kQueryTimeout = 10s;
 constexpr Duration kPollInterval = 5ms;
 
 // systemd restarts a relay that fails, and keeps it out of the caller's control group, whose
@@ -98,19 +97,27 @@ Result<nbd::ExportInfo> query_export(const std::string& uri,
   return *reply;
 }
 
-Result<bool> query_read_only_flag(const std::string& uri,
-                                  const std::string& authority_certificate) {
-  ASSIGN_OR_RETURN(const nbd::ExportInfo info,
-                   query_export(uri, authority_certificate, kQueryTimeout));
-  return (info.descriptor.flags & nbd::kExportReadOnly) != 0;
-}
-
-Result<RelayEndpoint> add_relay_uri(const std::string& uri, bool is_read_only,
-                                    const std::string& authority_certificate,
-                                    std::optional<uid_t> socket_owner) {
-  ASSIGN_OR_RETURN(const nbd::Uri parsed_uri, nbd::parse_uri(uri));
-  ASSIGN_OR_RETURN(const Relay relay, Relay::from_uri(parsed_uri, is_read_only));
-  return add_uri_to_relay(relay, uri, authority_certificate, socket_owner);
+Result<std::string> link_volume_socket(const Relay& relay, const std::string& serial,
+                                       bool is_read_only) {
+  const std::filesystem::path path = Relay{serial + (is_read_only ? "-ro" : "")}.get_socket_path();
+  RETURN_IF_ERROR(validate_socket_path(path));
+  std::error_code error;
+  const Relay previous{std::filesystem::read_symlink(path, error).stem()};
+  if (previous.name == relay.name) {
+    return path;
+  }
+  if (!error && has_running_guest(previous)) {
+    return make_error(
+        ErrorCode::kConflict,
+        "a guest of the volume's previous relay {} is running: stop it, and attach again",
+        previous.name);
+  }
+  unlink(path.c_str());
+  if (symlink(relay.get_socket_path().filename().c_str(), path.c_str()) != 0) {
+    return make_file_error("create the link", path);
+  }
+  RETURN_IF_ERROR(sync_parent_directory(path));
+  return path;
 }
 
 Result<RelayEndpoint> add_uri_to_relay(const Relay& relay, const std::string& uri,

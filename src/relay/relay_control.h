@@ -16,20 +16,18 @@ struct RelayEndpoint {
 Result<nbd::ExportInfo> query_export(const std::string& uri,
                                      const std::string& authority_certificate, Duration timeout);
 
-// Asks the gateway of `uri`, and waits for a few seconds.
-Result<bool> query_read_only_flag(const std::string& uri, const std::string& authority_certificate);
-
-// Adds `uri` to its relay, which it creates and starts if necessary. Without
-// `socket_owner`, the calling user gets the socket. The user of a running guest keeps it: that
-// suffices for root, and is kConflict for any other user.
-Result<RelayEndpoint> add_relay_uri(const std::string& uri, bool is_read_only,
-                                    const std::string& authority_certificate,
-                                    std::optional<uid_t> socket_owner);
-
-// The same for a given relay.
+// Adds `uri` to `relay`, which it creates and starts if necessary. Without `socket_owner`, the
+// calling user gets the socket. The user of a running guest keeps it: that suffices for root, and
+// is kConflict for any other user.
 Result<RelayEndpoint> add_uri_to_relay(const Relay& relay, const std::string& uri,
                                        const std::string& authority_certificate,
                                        std::optional<uid_t> socket_owner);
+
+// Points the symbolic link of the volume `serial` at the socket of `relay`, whose attachment must
+// be current, and returns its path. Fails with kConflict while a guest of the previous target runs,
+// which would reconnect as a new guest although it is revoked.
+Result<std::string> link_volume_socket(const Relay& relay, const std::string& serial,
+                                       bool is_read_only);
 
 // Starts those that are not running, and returns when they listen. After a failure, it still starts
 // the others. With the package's units, systemd runs the processes.

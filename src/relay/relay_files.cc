@@ -110,6 +110,17 @@ void Relay::store_known_gateways(const std::vector<std::string>& addresses) cons
                            kPrivateFileMode, FileSync::kDeferred);
 }
 
+std::filesystem::path Relay::find_volume_link() const {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(get_relay_directory(), error)) {
+    if (entry.is_symlink(error) &&
+        std::filesystem::read_symlink(entry.path(), error) == get_socket_path().filename()) {
+      return entry.path();
+    }
+  }
+  return {};
+}
+
 Status Relay::set_socket_owner(uid_t owner) const {
   if (lchown(get_socket_path().c_str(), owner, static_cast<gid_t>(-1)) != 0) {
     return make_file_error("change the owner of", get_socket_path());
@@ -126,7 +137,7 @@ void Relay::remove_process_files() const {
 void Relay::remove_files() const {
   remove_process_files();
   for (const auto& path :
-       {get_descriptor_store_path(), get_gateways_path(), get_guests_path(),
+       {find_volume_link(), get_descriptor_store_path(), get_gateways_path(), get_guests_path(),
         get_legacy_guests_path(), get_removed_config_path(), get_config_path()}) {
     unlink(path.c_str());
   }

@@ -27,7 +27,8 @@ inline constexpr const char* kRemovedConfigExtension = ".removed";
 inline constexpr char kDeviceTokenSeparator = ':';
 
 struct RelayConfig {
-  // One for each attach on this host. The local export "N" is the Nth, and "" is the last.
+  // One for each attach on this host. The local export "N" is the Nth, and "" is the last
+  // one that is not revoked.
   std::vector<std::string> uris;
   std::string authority_certificate;  // PEM text. Empty if no URI uses TLS.
   uid_t socket_owner = geteuid();
@@ -63,6 +64,8 @@ struct Relay {
   // The other gateways that may serve its URIs. The list is a hint, so errors are ignored.
   std::vector<std::string> load_known_gateways() const;
   void store_known_gateways(const std::vector<std::string>& addresses) const;
+  // Returns the empty path unless a volume's symbolic link points at the socket.
+  std::filesystem::path find_volume_link() const;
   Status set_socket_owner(uid_t owner) const;
   void remove_process_files() const;
   void remove_files() const;

@@ -52,6 +52,11 @@ Result<RelayTarget> load_target(const Relay& relay, const std::string& export_na
   RelayTarget target;
   ASSIGN_OR_RETURN(target.uri, config.find_uri(export_name));
   target.local_export_name = export_name.empty() ? std::to_string(config.uris.size()) : export_name;
+  for (size_t number = 2; number <= config.uris.size(); ++number) {
+    if (target.local_export_name == std::to_string(number)) {
+      target.previous_export_name = std::to_string(number - 1);
+    }
+  }
   target.gateways = {relay.load_known_gateways(),
                      std::bind_front(&Relay::store_known_gateways, relay)};
   if (target.uri.uses_tls) {
@@ -232,7 +237,7 @@ class RelayProcess {
   Task<> resume_disconnected_domains() {
     while (std::ranges::any_of(nbd_relay_.get_guests(), is_disconnected_domain)) {
       if (!domain_resumer_) {
-        domain_resumer_.emplace(relay_.get_socket_path());
+        domain_resumer_.emplace(relay_);
       }
       co_await sleep_for(kReconnectionPollInterval);
     }
@@ -284,7 +289,9 @@ class RelayProcess {
         continue;
       }
       const size_t uri_count = count_uris();
-      if (co_await are_all_uris_revoked(uri_count) && clients_.empty()) {
+      // The record of a revoked guest keeps it from reaching a later relay through the link.
+      if (co_await are_all_uris_revoked(uri_count) && clients_.empty() &&
+          (relay_.find_volume_link().empty() || !has_running_guest(relay_))) {
         if (const auto lock = try_lock_relay_directory(); lock && count_uris() == uri_count) {
           log_info("relay removed, because its attachment is revoked", {{"name", relay_.name}});
           relay_.remove_files();

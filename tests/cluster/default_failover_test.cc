@@ -131,6 +131,37 @@ TEST_F(DefaultFailoverTest, GuestLeavesAGatewayThatIsCutFromTheStorage) {
   check_write_within(guest, 22s);
 }
 
+TEST_F(DefaultFailoverTest, WriteLeavesAGatewayThatServesOnlyReads) {
+  nbd::Client& guest = start_owner();
+  cut_gateway_from(NodeRole::kStorage);
+  const Reply& write = start_request(guest, nbd::Command::kWrite, kBlockSize, kBlockSize, 'b');
+  for (int count = 0; count < 500 && !write; ++count) {
+    ASSERT_EQ(read_block(guest, 2), make_block(0));
+    run_for(50ms);
+  }
+  EXPECT_TRUE(write && *write);
+}
+
+TEST_F(DefaultFailoverTest, ReadPassesAWriteForWhichTheGatewayHasNoMemory) {
+  ASSERT_TRUE(run(management::resize_volume(cluster->make_context(), kVolume, 32 * kMiB)));
+  nbd::Client& guest = start_owner();
+  for (size_t index = 0; index < 4; ++index) {
+    get_process(NodeRole::kStorage, index).crash();
+  }
+  // This copy keeps its memory after the relay has lost its connection.
+  const Reply& write = start_request(guest, nbd::Command::kWrite, kMiB, 18 * kMiB, 'b');
+  run_for(5s);
+  get_links().partition({get_gateway(0).get_name()}, {hypervisor->get_name()});
+  const Reply& read = start_request(guest, nbd::Command::kRead, 0, kBlockSize);
+  run_for(15s);
+  EXPECT_TRUE(read && *read);
+  EXPECT_FALSE(write);
+  for (size_t index = 0; index < 4; ++index) {
+    get_process(NodeRole::kStorage, index).restart();
+  }
+  EXPECT_TRUE(wait_for_reply(write));
+}
+
 TEST_F(DefaultFailoverTest, GuestThatIsCutFromTheHolderIsForwarded) {
   nbd::Client& guest = start_owner();
   get_links().partition({get_gateway(0).get_name()}, {hypervisor->get_name()});

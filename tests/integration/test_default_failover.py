@@ -74,3 +74,15 @@ def test_restarted_relay_remembers_the_gateways_with_tls(start_cluster, relay_di
     restart_relay(cluster)
 
     check_guest_is_served_by(cluster, guest, "gateway-1")
+
+
+def test_guest_starts_on_a_new_host_while_the_gateway_of_its_uri_is_down(
+        start_cluster, relay_directory):
+    cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
+    guest = start_guest(cluster, relay_directory)
+    guest.disconnect()
+    wait_until(lambda: not cluster.get_clients("vm")[0]["is_owner"], "the lock is released")
+    cluster.run("relay", "remove", get_relay(cluster)["name"], "--force")
+    cluster.kill_nodes("gateway-0")
+
+    check_guest_is_served_by(cluster, Client(attach_through_relay(cluster, "vm")), "gateway-1")

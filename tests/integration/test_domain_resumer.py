@@ -77,8 +77,9 @@ class TwoDiskDomain:
         return self.console_path.read_text().count("W")
 
     def kill_relay(self, disk_index, kills_store=True):
+        socket_path = str(Path(self.socket_paths[disk_index]).resolve())
         kill_relay_processes(next(relay for relay in self.cluster.run_json("relay", "list")
-                                  if relay["socket"] == self.socket_paths[disk_index]), kills_store)
+                                  if relay["socket"] == socket_path), kills_store)
 
     def start_relays(self, command="start"):
         """Their calls of virsh are recorded for count_virsh_calls()."""

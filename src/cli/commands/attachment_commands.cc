@@ -80,10 +80,13 @@ Status attach_for_hypervisor(const GlobalOptions& options, const Arguments& argu
   ASSIGN_OR_RETURN(const auto attachments,
                    attach_from_this_host(options, management::attach_volumes, arguments.names,
                                          arguments.attach));
-  std::vector<std::string> uris;
-  std::ranges::transform(attachments, std::back_inserter(uris), &Attachment::uri);
-  return settings.start_relays_and_print(uris, authority_certificate,
-                                         arguments.attach.is_read_only);
+  std::vector<HypervisorDisk> disks;
+  disks.reserve(attachments.size());
+  for (const Attachment& attachment : attachments) {
+    disks.push_back({attachment.uri, arguments.attach.is_read_only, attachment.serial,
+                     attachment.failover_addresses});
+  }
+  return settings.start_relays_and_print(disks, authority_certificate);
 }
 
 Status run_volume_attach(const GlobalOptions& options, const Arguments& arguments) {

@@ -41,7 +41,8 @@ Status run_add(const GlobalOptions& options, const Arguments& arguments) {
   if (uris.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "expected NBD URIs on stdin");
   }
-  return settings.start_relays_and_print(uris, authority_certificate);
+  ASSIGN_OR_RETURN(const auto disks, query_disks(uris, authority_certificate));
+  return settings.start_relays_and_print(disks, authority_certificate);
 }
 
 TableRow make_relay_row(const RelayInfo& info) {

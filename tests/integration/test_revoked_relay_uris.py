@@ -7,8 +7,8 @@ import time
 import pytest
 
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
-from harness.relay import attach_for_qemu, get_relay, pause_process, write_in_new_process
+from harness.relay import (attach_for_qemu, get_relay, pause_process, restart_relay, run_guest,
+                           write_in_new_process, write_pattern)
 from harness.scenarios import SMALL_CLUSTER
 
 OBSERVATION_SECONDS = 20  # A relay first checks its URIs after 5 s and after 15 s.
@@ -22,13 +22,26 @@ def cluster(start_cluster):
     return cluster
 
 
-@expect_failure("the empty export name selects the last URI, also if that is revoked")
 def test_libvirt_element_works_after_the_revocation_of_a_later_client(cluster):
     attach_for_qemu(cluster)
     cluster.run("volume", "detach", "vm", "--client", 1)
 
     output = write_in_new_process(f"nbd+unix:///?socket={get_relay(cluster)['socket']}", 1)
-    check_promise("wrote" in output, output)
+    assert "wrote" in output, output
+
+
+def test_revoked_libvirt_guest_does_not_reconnect_with_an_earlier_uri(cluster):
+    attach_for_qemu(cluster)
+    with run_guest(f"driver=nbd,server.type=unix,server.path={get_relay(cluster)['socket']}"
+                   ) as guest:
+        assert "wrote" in write_pattern(guest, 1)
+        cluster.run("volume", "detach", "vm", "--client", 1, "--force")
+        restart_relay(cluster, kills_store=True)
+
+        assert "wrote" not in write_pattern(guest, 2)
+        assert "wrote" in write_in_new_process(
+            f"nbd+unix:///?socket={get_relay(cluster)['socket']}", 3)
+        assert "wrote" not in write_pattern(guest, 2)
 
 
 def test_relay_keeps_its_files_while_a_command_holds_the_lock(cluster, relay_directory):
@@ -41,7 +54,6 @@ def test_relay_keeps_its_files_while_a_command_holds_the_lock(cluster, relay_dir
             fcntl.flock(descriptor, fcntl.LOCK_EX)
         for _ in range(OBSERVATION_SECONDS):
             time.sleep(1)
-            check_promise((relay_directory / f"{relay['name']}.json").exists(),
-                          "the relay has removed its configuration")
+            assert (relay_directory / f"{relay['name']}.json").exists()
     finally:
         os.close(descriptor)

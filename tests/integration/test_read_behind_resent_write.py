@@ -4,12 +4,11 @@ import time
 
 from harness.client import BLOCK_SIZE, Client, generate_data
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.relay_proxy import run_proxy
 from harness.scenarios import SMALL_CLUSTER, get_outcome, try_write
+from harness.waiting import TIMEOUT_SECONDS
 
 
-@expect_failure("a waiting write and its resent copy both count toward the volume's 32 MiB")
 def test_read_continues_behind_a_resent_write(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
     with run_proxy(cluster) as proxy:
@@ -22,5 +21,4 @@ def test_read_continues_behind_a_resent_write(start_cluster):
 
         cookie, _data = guest.begin_read(0, BLOCK_SIZE)
 
-        outcome = get_outcome(guest, cookie, 10)
-        check_promise(outcome == "ok", f"the read got {outcome}")
+        assert get_outcome(guest, cookie, TIMEOUT_SECONDS) == "ok"

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/checksum.h"
+
+namespace caldera {
+
+// Identifies a volume for its lifetime. virtio-blk passes at most 20 characters to a guest.
+inline std::string format_volume_serial(std::string_view cluster_uuid, uint64_t volume) {
+  return fmt::format("{:08x}{:012x}", compute_checksum(to_bytes(cluster_uuid)), volume);
+}
+
+inline bool is_volume_serial(std::string_view text) {
+  return text.size() == 20 && text.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+}
+
+}  // namespace caldera

@@ -42,6 +42,11 @@ A gateway that has stopped reading a connection sends a heartbeat every 0.2 s. I
 Default groups would have doubled the Raft rounds of each handshake, because a member opened the volume to find the holder, and again to
 answer. It now keeps the first result, which also saves that round in configured groups.
 
+## Result
+
+[docs/performance.md](../docs/performance.md#gateway-faults) has the run: at most 1.1 s for a kill, 1.0 s for a pause and 1.3 s for a partition. After a planned
+move, reads waited 92 ms and writes 240 ms, so writes miss the target of 100 ms. The new holder's writes stayed slow for a second, which was not examined.
+
 ## Tests that changed
 
 A relay now avoids a blocked link or forwarder, so the tests that hold its writes there no longer held anything. Their relays use an address

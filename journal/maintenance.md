@@ -58,6 +58,15 @@ Health is not enough for a rolling restart: a stopped node counts as up for 3 s,
 for `ok` can stop every node within that time. `node wait` calls the node itself. `safe-to-stop` asks
 each shard for its worst chunk without the nodes, so it can allow more than 3 nodes of one rack.
 
+## Stop permits
+
+Maintenance already was a logged reservation, but only of storage nodes, so two operators could each stop a metadata quorum's last
+spare voter. It now covers metadata nodes, with the same compare-and-swap, and is the only kind of permit. `safe-to-stop` takes one only with
+`--reserve`: scripts that follow the manual of 0.3.0 never return a permit, and would block themselves at the third node.
+
+`cluster restart` leaves the transport to a shell command, because nodes have no agent and no privileges on their hosts. Letting a node
+exit on request was rejected: it cannot reboot a host, and would depend on the unit's restart policy.
+
 ## Devices and versions
 
 The log formatted any disk whose first 128 KiB were zero, except for the second page, which a torn

@@ -58,9 +58,25 @@ it had half the free space of the emptier nodes. That was too late: 13 nodes in 
 A choice takes 1.5 to 1.7 us with 14 nodes, and 1.9 to 2.2 us with 1,000 nodes in 25 racks (release
 build, a loaded AMD EPYC virtual machine, three runs).
 
+## Stored copysets
+
+Deriving them reshuffles all copysets at each change of membership, and existing stripes stay where they
+are. With 7,200 disks and 2% of them replaced in a year, the fatal combinations of 4 nodes would grow by up to
+3.3 million every 2.5 days.
+
+| Option | Verdict |
+|---|---|
+| Rendezvous hashing for each of the 28,800 positions | Stable without state, but 200 million hashes in every writer, and about 2% of the nodes get no copyset. |
+| The cluster group stores them, and writers use only those | A new node is unused until the leader logs it, and a stale table has vacancies. |
+| The cluster group stores a base, and each writer adapts it to its own view | Chosen. The table is only advice, so no rollback, recovery or old leader can make a placement invalid. |
+
+`adapt_copysets` drops the nodes that are gone, fills the vacancies as the derivation does, and then replaces single
+members while that evens the load and keeps the spread over racks. The leader logs its own result once the members have been the same for
+5 s. A replaced disk changes at most 5 of 28,800 memberships. A view carries the table, 115 KB, only when its checksum differs.
+Clusters of up to 64 nodes still derive theirs, because stride scheduling spreads a few racks better than single replacements do.
+
 ## Limits
 
-- Deriving the copysets blocks the event loop for 2 ms with 1,000 nodes, and for 15 ms with 7,200. It
+- Deriving the copysets blocks the event loop for 2 ms with 1,000 nodes, and for 15 ms with 7,200. Adapting them was not timed. It
   happens once for each change of membership or capacity.
-- Such a change reshuffles the copysets, and existing stripes stay where they are. The number of node
-  combinations in use grows with each change, until compaction has rewritten the old chunks.
+- A rebalance and the spreading of exposed chunks choose their destinations without regard to copysets.

@@ -3,3 +3,6 @@ target_link_libraries(rpc_benchmark PRIVATE caldera_rpc)
 
 add_executable(write_floor EXCLUDE_FROM_ALL write_floor.cc)
 target_link_libraries(write_floor PRIVATE caldera_runtime)
+
+add_executable(store_restart EXCLUDE_FROM_ALL store_restart.cc)
+target_link_libraries(store_restart PRIVATE caldera_storage)

@@ -1,15 +1,25 @@
 #include "chunk/copysets.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
+#include <ranges>
 #include <set>
 #include <tuple>
 
+#include "base/assert.h"
+#include "base/bytes.h"
 #include "base/hash_map.h"
 #include "base/units.h"
 
 namespace caldera {
 namespace {
+
+// Both bound the work of adapt_copysets() if hosts or racks keep a node from its share.
+constexpr size_t kMaxCandidateCount = 64;
+constexpr int kMaxBalancePassCount = 8;
+
+using EncodedCopyset = std::array<NodeId, kCopysetSize>;
 
 // Stride scheduling: the nodes with the fewest memberships per byte of capacity come first.
 struct QueueEntry {
@@ -31,28 +41,124 @@ uint64_t compute_stride(uint64_t capacity_bytes) {
   return kStrideScale / round_down(capacity_mib, std::bit_floor(capacity_mib) / 8);
 }
 
-Copyset take_copyset(std::set<QueueEntry>& queue, size_t rack_count) {
-  SpreadSelection selection(kCopysetSize);
-  std::vector<QueueEntry> entries;
-  for (size_t rack_limit = 1; rack_limit <= kCopysetSize; ++rack_limit) {
-    // A pass ends once every rack is at the limit, so it rarely reads far into the queue.
-    const size_t max_size = std::min(kCopysetSize, rack_limit * rack_count);
-    for (auto entry = queue.begin(); entry != queue.end() && entries.size() < max_size; ++entry) {
-      selection.try_add(entry->location, rack_limit);
-      if (selection.get_nodes().size() > entries.size()) {
-        entries.push_back(*entry);
+size_t get_copyset_count(size_t member_count) {
+  return divide_round_up(member_count * kCopysetsPerNode, kCopysetSize);
+}
+
+class CopysetBuilder {
+ public:
+  // Adopts the nodes of `copysets` that are members, and on distinct hosts.
+  CopysetBuilder(std::span<const CopysetMember> members, std::vector<Copyset> copysets)
+      : copysets_(std::move(copysets)) {
+    HashSet<uint32_t> racks;
+    for (const CopysetMember& member : members) {
+      entries_[member.location.node] = {member.location, compute_stride(member.capacity_bytes)};
+      racks.insert(member.location.rack_index);
+    }
+    rack_count_ = racks.size();
+    for (Copyset& copyset : copysets_) {
+      const SpreadSelection selection = make_selection(copyset);
+      copyset.clear();
+      for (const NodeLocation& location : selection.get_nodes()) {
+        copyset.push_back(location.node);
+        ++entries_.at(location.node).membership_count;
+      }
+    }
+    for (const auto& [node, entry] : entries_) {
+      queue_.insert(entry);
+    }
+  }
+
+  void fill_vacancies() {
+    for (Copyset& copyset : copysets_) {
+      if (copyset.size() < kCopysetSize) {
+        fill_copyset(copyset);
       }
     }
   }
-  Copyset copyset;
-  for (QueueEntry& entry : entries) {
-    copyset.push_back(entry.location.node);
-    queue.erase(entry);
-    ++entry.membership_count;
-    queue.insert(entry);
+
+  // Returns whether it has replaced a node.
+  bool balance_memberships() {
+    bool has_changed = false;
+    // One position at a time spreads new nodes over the copysets, and so over their peers.
+    for (size_t index = 0; index < kCopysetSize; ++index) {
+      for (Copyset& copyset : copysets_) {
+        has_changed |= index < copyset.size() && try_replace_node(copyset, index);
+      }
+    }
+    return has_changed;
   }
-  return copyset;
-}
+
+  std::vector<Copyset> take_copysets() { return std::move(copysets_); }
+
+ private:
+  SpreadSelection make_selection(const Copyset& copyset, NodeId omitted_node = {}) const {
+    SpreadSelection selection(kCopysetSize);
+    for (const NodeId node : copyset) {
+      if (const auto entry = entries_.find(node); entry != entries_.end() && node != omitted_node) {
+        selection.try_add(entry->second.location, kCopysetSize);
+      }
+    }
+    return selection;
+  }
+
+  void add_memberships(NodeId node, int count) {
+    QueueEntry& entry = entries_.at(node);
+    queue_.erase(entry);
+    entry.membership_count += count;
+    queue_.insert(entry);
+  }
+
+  void fill_copyset(Copyset& copyset) {
+    SpreadSelection selection = make_selection(copyset);
+    for (size_t rack_limit = 1; rack_limit <= kCopysetSize; ++rack_limit) {
+      // A pass ends once every rack is at the limit, so it rarely reads far into the queue.
+      const size_t max_size = std::min(kCopysetSize, rack_limit * rack_count_);
+      for (auto entry = queue_.begin();
+           entry != queue_.end() && selection.get_nodes().size() < max_size; ++entry) {
+        selection.try_add(entry->location, rack_limit);
+      }
+    }
+    for (const NodeLocation& location : selection.get_nodes() | std::views::drop(copyset.size())) {
+      copyset.push_back(location.node);
+      add_memberships(location.node, 1);
+    }
+  }
+
+  // A replacement leaves both nodes below the load that the replaced one had, so they end. It never
+  // makes the spread over racks less even.
+  bool try_replace_node(Copyset& copyset, size_t index) {
+    const QueueEntry current = entries_.at(copyset[index]);
+    const uint64_t load = current.stride * current.membership_count;
+    const auto is_less_loaded = [&](const QueueEntry& entry) {
+      return entry.stride * (entry.membership_count + 1) < load;
+    };
+    auto candidates =
+        queue_ | std::views::take(kMaxCandidateCount) | std::views::take_while(is_less_loaded);
+    if (candidates.begin() == candidates.end()) {
+      return false;
+    }
+    SpreadSelection selection = make_selection(copyset, current.location.node);
+    const size_t rack_limit =
+        1 + std::ranges::count(selection.get_nodes(), current.location.rack_index,
+                               &NodeLocation::rack_index);
+    for (const QueueEntry& candidate : candidates) {
+      selection.try_add(candidate.location, rack_limit);
+      if (selection.get_nodes().size() == copyset.size()) {
+        copyset[index] = candidate.location.node;
+        add_memberships(copyset[index], 1);
+        add_memberships(current.location.node, -1);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  std::vector<Copyset> copysets_;
+  HashMap<NodeId, QueueEntry> entries_;
+  std::set<QueueEntry> queue_;
+  size_t rack_count_ = 0;
+};
 
 }  // namespace
 
@@ -64,14 +170,43 @@ uint64_t compute_shuffle_key(NodeId node, uint32_t round) {
 }
 
 std::vector<Copyset> derive_copysets(std::span<const CopysetMember> members) {
-  std::set<QueueEntry> queue;
-  HashSet<uint32_t> racks;
-  for (const CopysetMember& member : members) {
-    queue.insert({member.location, compute_stride(member.capacity_bytes)});
-    racks.insert(member.location.rack_index);
+  CopysetBuilder builder(members, std::vector<Copyset>(get_copyset_count(members.size())));
+  builder.fill_vacancies();
+  return builder.take_copysets();
+}
+
+std::vector<Copyset> adapt_copysets(std::span<const Copyset> stored,
+                                    std::span<const CopysetMember> members) {
+  if (stored.empty() || members.size() <= kMaxNodeCountWithoutStoredCopysets) {
+    return derive_copysets(members);
   }
-  std::vector<Copyset> copysets(divide_round_up(members.size() * kCopysetsPerNode, kCopysetSize));
-  std::ranges::generate(copysets, [&] { return take_copyset(queue, racks.size()); });
+  // The slack keeps the copysets while hosts are exchanged.
+  const size_t count = get_copyset_count(members.size());
+  std::vector<Copyset> copysets(stored.begin(), stored.end());
+  copysets.resize(std::clamp(copysets.size(), count, count + count / 8));
+  CopysetBuilder builder(members, std::move(copysets));
+  builder.fill_vacancies();
+  for (int pass = 0; pass < kMaxBalancePassCount && builder.balance_memberships(); ++pass) {
+  }
+  return builder.take_copysets();
+}
+
+std::string encode_copysets(std::span<const Copyset> copysets) {
+  std::vector<EncodedCopyset> records(copysets.size());
+  for (size_t index = 0; index < copysets.size(); ++index) {
+    CALDERA_ASSERT(copysets[index].size() <= kCopysetSize);
+    std::ranges::copy(copysets[index], records[index].begin());
+  }
+  return encode_records(records);
+}
+
+Result<std::vector<Copyset>> decode_copysets(std::string_view bytes) {
+  ASSIGN_OR_RETURN(const auto records, parse_records<EncodedCopyset>(bytes));
+  std::vector<Copyset> copysets;
+  copysets.reserve(records.size());
+  for (const EncodedCopyset& record : records) {
+    copysets.emplace_back(record.begin(), std::ranges::find(record, NodeId()));
+  }
   return copysets;
 }
 

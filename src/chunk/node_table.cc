@@ -69,7 +69,8 @@ void NodeTable::update(const ClusterClient& cluster, std::span<const NodeId> sus
                        node.location.host != get_host_domain(id, info) ||
                        node.copyset_capacity_bytes != node.space.capacity_bytes();
   }
-  if (has_new_members || active_count != nodes_.size()) {
+  if (has_new_members || active_count != nodes_.size() ||
+      copyset_checksum_ != cluster.get_copyset_checksum()) {
     update_members(cluster);
   }
   update_live_limit(cluster);
@@ -92,7 +93,9 @@ void NodeTable::update_members(const ClusterClient& cluster) {
     members.push_back({node.location, node.copyset_capacity_bytes});
   }
   rack_count_ = rack_indexes.size();
-  copysets_ = derive_copysets(members);
+  copyset_checksum_ = cluster.get_copyset_checksum();
+  copysets_ = adapt_copysets(
+      decode_copysets(cluster.get_copysets()).value_or(std::vector<Copyset>()), members);
   live_limit_ = find_live_limit(cluster.get_storage_nodes());
 }
 

@@ -47,7 +47,7 @@ class NodeTable {
   bool has_outage(const ClusterClient& cluster);
 
  private:
-  // Removes the nodes that are no longer active, and derives the copysets.
+  // Removes the nodes that are no longer active, and adapts the stored copysets.
   void update_members(const ClusterClient& cluster);
 
   void update_space(const ClusterClient& cluster, std::span<const NodeId> suspects);
@@ -74,6 +74,7 @@ class NodeTable {
   uint64_t peak_available_bytes_ = 0;
   std::optional<bool> has_outage_;  // Computed on demand, once for each view.
   std::vector<Copyset> copysets_;
+  uint32_t copyset_checksum_ = 0;  // Of the stored copysets that `copysets_` are adapted from.
 };
 
 }  // namespace caldera

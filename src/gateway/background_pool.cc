@@ -64,7 +64,8 @@ void BackgroundPool::release_member(Member& member) {
 
 BackgroundThread::BackgroundThread(Runtime runtime, std::vector<Address> metadata_addresses,
                                    BackgroundPool& pool, Executor executor)
-    : cluster_(runtime, {.metadata_addresses = std::move(metadata_addresses)}) {
+    : cluster_(runtime,
+               {.metadata_addresses = std::move(metadata_addresses), .tracks_copysets = true}) {
   tasks_.spawn(join_pool(pool, std::move(executor)));
 }
 

@@ -8,6 +8,9 @@
 #include "base/request_counters.h"
 #include "management/statistics_client.h"
 #include "management/targets.h"
+#include "protocol/activity_methods.h"
+#include "protocol/counter_samples.h"
+#include "protocol/reachability_methods.h"
 #include "runtime/task_scope.h"
 
 namespace caldera::management {
@@ -15,6 +18,9 @@ namespace {
 
 constexpr Duration kLivenessPollInterval = 1s;
 constexpr Duration kNameLookupTimeout = 2s;
+
+// Each direct call needs a TLS handshake of about 1 ms, and this thread performs all of them.
+constexpr int64_t kMaxDirectStorageNodeCount = 256;
 
 using Requests = proto::VolumeActivity::Requests;
 
@@ -62,18 +68,6 @@ Task<Result<Sample>> fetch_sample(StatisticsClient& client, const NodeInfo& node
   }
   sample.time = get_time();
   co_return sample;
-}
-
-// Returns false if a counter has decreased, because its process has restarted.
-bool subtract_counters(CounterValues& values, const CounterValues& earlier_values) {
-  for (const auto& [name, earlier_value] : earlier_values) {
-    uint64_t& value = values[name];
-    if (value < earlier_value) {
-      return false;
-    }
-    value -= earlier_value;
-  }
-  return true;
 }
 
 double compute_rate(uint64_t count, Duration interval) {
@@ -180,6 +174,43 @@ Task<> measure_node(StatisticsClient& client, const NodeInfo& node, Measurement&
   }
 }
 
+// Measures the storage nodes `nodes` through `replica`, and afterwards directly those that it
+// omits.
+Task<> measure_through_replica(Context context, StatisticsClient& client, Address replica,
+                               std::map<NodeId, const NodeInfo*> nodes, Measurement& measurement) {
+  proto::MeasureStorageNodesRequest request;
+  request.set_interval_ms(measurement.interval / 1ms);
+  for (const auto& [id, node] : nodes) {
+    request.add_nodes(id.value);
+    measurement.unmeasured_nodes.insert(node->name);
+  }
+  const auto response = co_await context.cluster.get_rpc().call(
+      replica, methods::kMeasureStorageNodes, request, {},
+      {.timeout = measurement.interval + context.query_timeout, .lane = rpc::Lane::kControl});
+  const proto::StorageNodeMeasurements& results =
+      response ? response->body : proto::StorageNodeMeasurements::default_instance();
+  for (const proto::StorageNodeMeasurements::Node& result : results.nodes()) {
+    CounterValues increases;
+    for (int index = 0; index < std::min(result.counter_indexes_size(), result.increases_size());
+         ++index) {
+      if (std::cmp_less(result.counter_indexes(index), results.counter_names_size())) {
+        increases[results.counter_names(static_cast<int>(result.counter_indexes(index)))] =
+            result.increases(index);
+      }
+    }
+    if (const auto entry = nodes.extract(NodeId(result.id()))) {
+      add_counters(*entry.mapped(), std::move(increases), Duration(result.interval_nanoseconds()),
+                   measurement);
+      measurement.unmeasured_nodes.erase(entry.mapped()->name);
+    }
+  }
+  TaskScope tasks;
+  for (const auto& [id, node] : nodes) {
+    tasks.spawn(measure_node(client, *node, measurement));
+  }
+  co_await tasks.join();
+}
+
 // Returns once the cluster considers all unmeasured nodes down, so that a node which has just
 // failed does not delay the report for a long `context.query_timeout`.
 Task<> wait_until_unmeasured_nodes_down(RenewableContext context, const Measurement& measurement) {
@@ -240,12 +271,29 @@ Task<Result<ActivityReport>> measure_activity(Context context, ActivityOptions o
   CO_ASSIGN_OR_RETURN(const std::vector<NodeInfo> nodes, co_await list_nodes(context));
   Measurement measurement{.interval = std::chrono::seconds(options.interval_seconds)};
   StatisticsClient client(context);
-  TaskScope tasks;
+  const bool uses_replicas =
+      std::ranges::count(nodes, NodeRole::kStorage, &NodeInfo::role) > kMaxDirectStorageNodeCount;
+  const std::vector<Address> replicas = context.cluster.get_cluster_group().get_replicas();
+  std::map<size_t, std::map<NodeId, const NodeInfo*>> nodes_by_replica;
+  std::vector<const NodeInfo*> direct_nodes;
   for (const NodeInfo& node : nodes) {
-    if (node.state != NodeState::kRetired &&
-        (!options.is_gateways_only || node.role == NodeRole::kGateway)) {
-      tasks.spawn(measure_node(client, node, measurement));
+    if (node.state == NodeState::kRetired ||
+        (options.is_gateways_only && node.role != NodeRole::kGateway)) {
+      continue;
     }
+    if (uses_replicas && node.role == NodeRole::kStorage && node.is_up) {
+      nodes_by_replica[get_checking_replica_index(node.id, replicas.size())][node.id] = &node;
+    } else {
+      direct_nodes.push_back(&node);
+    }
+  }
+  TaskScope tasks;
+  for (auto& [index, storage_nodes] : nodes_by_replica) {
+    tasks.spawn(measure_through_replica(context, client, replicas[index], std::move(storage_nodes),
+                                        measurement));
+  }
+  for (const NodeInfo* const node : direct_nodes) {
+    tasks.spawn(measure_node(client, *node, measurement));
   }
   TaskScope waits;
   waits.spawn(wait_until_unmeasured_nodes_down(RenewableContext(context), measurement));

@@ -94,7 +94,7 @@ void assess_nodes(const ClusterReports& reports, ClusterStatus& status) {
               .push_back(node.name);
       continue;
     }
-    if (node.maintenance_end_time) {
+    if (node.maintenance_end_time && node.role == NodeRole::kStorage) {
       names_by_problem[{"These storage nodes are down for maintenance",
                         "Their repair is deferred until it ends"}]
           .push_back(node.name);

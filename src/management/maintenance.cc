@@ -22,6 +22,8 @@ constexpr Duration kViewInterval = 1s;
 constexpr Duration kProbeTimeout = 5s;
 constexpr Duration kAssessmentTimeout = 5s;  // No assessment starts with less time left.
 
+constexpr std::array kStorageAndMetadataRoles{NodeRole::kStorage, NodeRole::kMetadata};
+
 // The cluster as it would be with some nodes stopped.
 class StopForecast {
  public:
@@ -30,6 +32,7 @@ class StopForecast {
                         co_await load_membership_with_tested_links(context));
     CO_ASSIGN_OR_RETURN(groups_.emplace_back(), co_await load_group_health(context, ShardId()));
     nodes_ = make_node_list(membership, groups_);
+    format_version_ = membership.format_version();
     CO_ASSIGN_OR_RETURN(selected_, select_nodes(nodes_, selection, kAllRoles));
     std::set<std::pair<NodeRole, std::string>> selected_keys;
     for (const NodeInfo& node : selected_) {
@@ -42,6 +45,8 @@ class StopForecast {
         node.is_up = false;
         if (node.role == NodeRole::kStorage) {
           request.add_down_nodes(node.id.value);
+        } else if (node.role == NodeRole::kMetadata) {
+          stopped_voters_.insert(node.address);
         }
       }
     }
@@ -69,6 +74,7 @@ class StopForecast {
   }
 
   const std::vector<NodeInfo>& get_nodes() const { return nodes_; }
+  FormatVersion get_format_version() const { return format_version_; }
 
   // Only the roles that are being stopped matter: a worker may stop while writes stall.
   StopAssessment make_assessment() const {
@@ -92,14 +98,6 @@ class StopForecast {
       assessment.warnings.emplace_back("No worker would be left to repair and to reclaim space.");
     }
     return assessment;
-  }
-
-  Status check_maintenance() const {
-    if (const StopAssessment assessment = make_assessment(); !assessment.is_safe()) {
-      return make_error(ErrorCode::kConflict, "cannot start maintenance. {}",
-                        fmt::join(assessment.problems, " "));
-    }
-    return {};
   }
 
  private:
@@ -182,10 +180,7 @@ class StopForecast {
 
   void assess_metadata(StopAssessment& assessment) const {
     const auto remains_in_quorum = [&](const proto::GroupHealth::Voter& voter) {
-      return is_counted_in_quorums(voter) &&
-             std::ranges::none_of(selected_, [&](const NodeInfo& node) {
-               return node.role == NodeRole::kMetadata && node.address == voter.address();
-             });
+      return is_counted_in_quorums(voter) && !stopped_voters_.contains(voter.address());
     };
     bool lacks_spare_voter = false;
     for (const proto::GroupHealth& group : groups_) {
@@ -206,12 +201,22 @@ class StopForecast {
 
   std::vector<NodeInfo> nodes_;  // `is_up` is the forecast.
   std::vector<NodeInfo> selected_;
+  std::set<std::string> stopped_voters_;  // The addresses of those selected or in maintenance.
+  FormatVersion format_version_ = kFormatVersion1;
   std::vector<proto::GroupHealth> groups_;
   uint32_t max_lost_count_ = 0;
   std::vector<std::string> link_problems_;
   HostSpaces remaining_hosts_;
   uint64_t live_bytes_ = 0;
 };
+
+Status check_maintenance(const StopAssessment& assessment) {
+  if (!assessment.is_safe()) {
+    return make_error(ErrorCode::kConflict, "cannot start maintenance. {}",
+                      fmt::join(assessment.problems, " "));
+  }
+  return {};
+}
 
 Task<Status> wait_until_answering(Context context, NodeInfo node) {
   CO_ASSIGN_OR_RETURN(const Address address, parse_address(node.rpc_address));
@@ -230,11 +235,19 @@ Task<Status> wait_until_answering(Context context, NodeInfo node) {
 }
 
 Task<Result<Names>> set_maintenance(Context context, std::span<const NodeInfo> all_nodes,
-                                    const NodeSelection& selection, Duration duration) {
-  CO_ASSIGN_OR_RETURN(const auto nodes, select_nodes(all_nodes, selection, kStorageRole));
+                                    FormatVersion version, const NodeSelection& selection,
+                                    Duration duration) {
+  using Roles = std::span<const NodeRole>;
+  CO_ASSIGN_OR_RETURN(const auto nodes,
+                      select_nodes(all_nodes, selection,
+                                   version >= kFormatVersion4 ? Roles(kStorageAndMetadataRoles)
+                                                              : Roles(kStorageRole)));
   const Names names = list_node_names(nodes);
   proto::SetMaintenanceRequest request;
-  request.mutable_names()->Add(names.begin(), names.end());
+  for (const NodeInfo& node : nodes) {
+    *(node.role == NodeRole::kStorage ? request.add_names() : request.add_metadata_names()) =
+        node.name;
+  }
   request.set_duration_seconds(std::chrono::ceil<std::chrono::seconds>(duration).count());
   for (const NodeInfo& node : all_nodes) {
     if (node.maintenance_end_time) {
@@ -271,7 +284,7 @@ Task<Status> confirm_maintenance(Context context, NodeSelection selection, Names
   StopForecast forecast;
   Status status = co_await forecast.load_state(context, selection);
   if (status) {
-    status = forecast.check_maintenance();
+    status = check_maintenance(forecast.make_assessment());
   }
   if (!status) {
     context.deadline = std::max(context.deadline, get_time() + kAssessmentTimeout);
@@ -320,7 +333,8 @@ Task<Result<Names>> wait_until_up(Context context, NodeSelection selection) {
   co_return list_node_names(nodes);
 }
 
-Task<Result<Names>> start_maintenance(Context context, NodeSelection selection, Duration duration) {
+Task<Result<StopAssessment>> reserve_stop(Context context, NodeSelection selection,
+                                          Duration duration) {
   if (duration < 1s || duration > kMaxMaintenanceDuration) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "the maintenance duration is {} seconds, expected 1 to {}", duration / 1s,
@@ -329,22 +343,48 @@ Task<Result<Names>> start_maintenance(Context context, NodeSelection selection, 
   while (true) {
     StopForecast forecast;
     CO_RETURN_IF_ERROR(co_await forecast.load_state(context, selection));
-    CO_RETURN_IF_ERROR(forecast.check_maintenance());
+    StopAssessment assessment = forecast.make_assessment();
+    if (!assessment.is_safe()) {
+      co_return assessment;
+    }
     const std::vector<NodeInfo>& nodes = forecast.get_nodes();
-    Result<Names> names = co_await set_maintenance(context, nodes, selection, duration);
+    const Result<Names> names = co_await set_maintenance(
+        context, nodes, forecast.get_format_version(), selection, duration);
     if (names) {
       CO_RETURN_IF_ERROR(co_await confirm_maintenance(context, selection, *names, nodes));
-      co_return names;
+      assessment.reserved_names = *names;
+      co_return assessment;
     }
     if (!co_await has_outdated_assumptions(context, names.error(), make_assumed_nodes(nodes))) {
-      co_return names;
+      co_return std::unexpected(names.error());
     }
   }
 }
 
+Task<Result<StopAssessment>> wait_and_reserve_stop(Context context, NodeSelection selection,
+                                                   Duration duration) {
+  while (true) {
+    Result<StopAssessment> assessment = co_await reserve_stop(context, selection, duration);
+    const bool is_refused =
+        assessment ? !assessment->is_safe() : has_error(assessment, ErrorCode::kConflict);
+    if (!is_refused || get_time() + kAssessmentTimeout >= context.deadline) {
+      co_return assessment;
+    }
+    co_await sleep_for(4 * kPollInterval);
+  }
+}
+
+Task<Result<Names>> start_maintenance(Context context, NodeSelection selection, Duration duration) {
+  CO_ASSIGN_OR_RETURN(StopAssessment assessment,
+                      co_await reserve_stop(context, std::move(selection), duration));
+  CO_RETURN_IF_ERROR(check_maintenance(assessment));
+  co_return std::move(assessment.reserved_names);
+}
+
 Task<Result<Names>> end_maintenance(Context context, NodeSelection selection) {
-  CO_ASSIGN_OR_RETURN(const auto nodes, co_await list_nodes(context));
-  co_return co_await set_maintenance(context, nodes, selection, 0s);
+  CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_membership(context));
+  const std::vector<NodeInfo> nodes = make_node_list(membership, {});
+  co_return co_await set_maintenance(context, nodes, membership.format_version(), selection, 0s);
 }
 
 }  // namespace caldera::management

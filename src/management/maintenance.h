@@ -11,6 +11,7 @@ struct StopAssessment {
   std::vector<std::string> names;
   std::vector<std::string> problems;  // Sentences. Each is a reason why I/O would stall or fail.
   std::vector<std::string> warnings;  // Sentences about effects that the operator may accept.
+  std::vector<std::string> reserved_names;  // Those of `names` that reserve_stop() has reserved.
 
   bool is_safe() const { return problems.empty(); }
 };
@@ -28,9 +29,20 @@ Task<Result<StopAssessment>> wait_until_safe_to_stop(Context context, NodeSelect
 Task<Result<std::vector<std::string>>> wait_until_up(Context context, NodeSelection selection);
 
 // For `duration` from now, the fragments of the selected storage nodes are not rebuilt while those
-// are down. kConflict: the selected nodes, of any role, are not safe to stop.
+// are down. They, and from format version 4 on the selected metadata nodes, count as stopped in
+// every assessment. kConflict: the selected nodes, of any role, are not safe to stop.
 Task<Result<std::vector<std::string>>> start_maintenance(Context context, NodeSelection selection,
                                                          Duration duration);
 Task<Result<std::vector<std::string>>> end_maintenance(Context context, NodeSelection selection);
+
+// As assess_stop(), but a safe stop also starts the maintenance of its nodes. The cluster group
+// logs it only if no other has started since the assessment, so two callers never share spare
+// redundancy.
+Task<Result<StopAssessment>> reserve_stop(Context context, NodeSelection selection,
+                                          Duration duration);
+
+// Repeats reserve_stop() until it is safe, or until shortly before the deadline.
+Task<Result<StopAssessment>> wait_and_reserve_stop(Context context, NodeSelection selection,
+                                                   Duration duration);
 
 }  // namespace caldera::management

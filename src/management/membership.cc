@@ -35,26 +35,27 @@ std::optional<std::string> find_release(const proto::NodeVersion& version) {
   return version.release().empty() ? std::nullopt : std::optional(version.release());
 }
 
+std::optional<WallTime> convert_end_time(int64_t seconds) {
+  return seconds == 0 ? std::nullopt : std::optional(WallTime(std::chrono::seconds(seconds)));
+}
+
 NodeInfo make_storage_node(const proto::Membership::StorageNode& node) {
   const proto::StorageNodeInfo& info = node.info();
-  return {
-      .name = info.name(),
-      .role = NodeRole::kStorage,
-      .host = node.host(),
-      .rack = info.rack(),
-      .address = info.address(),
-      .rpc_address = info.address(),
-      .state = convert_node_state(info.state()),
-      .is_up = info.is_up(),
-      .release = find_release(node.version()),
-      .id = NodeId(info.id()),
-      .host_domain = get_host_domain(NodeId(info.id()), info),
-      .is_reconciling = node.is_reconciling(),
-      .capacity_bytes = info.space().capacity_bytes(),
-      .used_bytes = info.space().used_bytes(),
-      .maintenance_end_time = info.maintenance_end_time() == 0
-                                  ? std::optional<WallTime>()
-                                  : WallTime(std::chrono::seconds(info.maintenance_end_time()))};
+  return {.name = info.name(),
+          .role = NodeRole::kStorage,
+          .host = node.host(),
+          .rack = info.rack(),
+          .address = info.address(),
+          .rpc_address = info.address(),
+          .state = convert_node_state(info.state()),
+          .is_up = info.is_up(),
+          .release = find_release(node.version()),
+          .id = NodeId(info.id()),
+          .host_domain = get_host_domain(NodeId(info.id()), info),
+          .is_reconciling = node.is_reconciling(),
+          .capacity_bytes = info.space().capacity_bytes(),
+          .used_bytes = info.space().used_bytes(),
+          .maintenance_end_time = convert_end_time(info.maintenance_end_time())};
 }
 
 NodeInfo make_metadata_node(const std::string& address, bool is_up) {
@@ -166,6 +167,11 @@ proto::AssumedNodes make_assumed_nodes(std::span<const NodeInfo> nodes) {
       assumed.add_maintenance_nodes(node.id.value);
     }
   }
+  for (const NodeInfo& node : nodes) {
+    if (node.role == NodeRole::kMetadata && node.maintenance_end_time) {
+      assumed.add_maintenance_metadata_names(node.name);
+    }
+  }
   return assumed;
 }
 
@@ -240,7 +246,8 @@ std::vector<NodeInfo> make_node_list(const proto::Membership& membership,
         }
       }
     } else if (const std::string& address = registration.raft_address();
-               service.is_up() || has_any_replica(membership, address)) {
+               service.is_up() || service.maintenance_end_time() != 0 ||
+               has_any_replica(membership, address)) {
       NodeInfo& node =
           metadata_nodes.try_emplace(address, make_metadata_node(address, service.is_up()))
               .first->second;
@@ -250,6 +257,7 @@ std::vector<NodeInfo> make_node_list(const proto::Membership& membership,
         node.host = registration.host();
         node.rack = registration.rack();
         node.release = find_release(service.version());
+        node.maintenance_end_time = convert_end_time(service.maintenance_end_time());
       }
     }
   }

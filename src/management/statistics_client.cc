@@ -2,6 +2,7 @@
 
 #include "management/queries.h"
 #include "protocol/activity_methods.h"
+#include "protocol/counter_samples.h"
 #include "rpc/builtin_methods.h"
 #include "rpc/revocation_list.h"
 
@@ -21,11 +22,7 @@ Task<Result<Response>> StatisticsClient::call_node(const NodeInfo& node,
 
 Task<Result<CounterValues>> StatisticsClient::fetch_counters(const NodeInfo& node) {
   CO_ASSIGN_OR_RETURN(const auto response, co_await call_node(node, rpc::kGetCounters));
-  CounterValues values;
-  for (const auto& counter : response.counters()) {
-    values[counter.name()] = counter.value();
-  }
-  co_return values;
+  co_return to_counter_values(response);
 }
 
 Task<Result<CredentialReport>> StatisticsClient::fetch_credential_report(const NodeInfo& node) {

@@ -17,6 +17,7 @@
 #include "metadata/recovery/witness_probe.h"
 #include "metadata/request_forwarding.h"
 #include "metadata/shard_server.h"
+#include "metadata/storage_measurement.h"
 #include "metadata/storage_node_exchange.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/cluster_methods.h"
@@ -100,6 +101,11 @@ class MetadataNode {
       return check_reachability(cluster_machine_.get_state().nodes, cluster_.get_rpc(),
                                 std::move(request));
     });
+    server_.handle(methods::kMeasureStorageNodes,
+                   [this](proto::MeasureStorageNodesRequest request) {
+                     return measure_storage_nodes(cluster_machine_.get_state().nodes,
+                                                  cluster_.get_rpc(), std::move(request));
+                   });
     server_.handle(methods::kAnnounceLeader, [this](proto::AnnounceLeaderRequest request) {
       return record_leader(std::move(request));
     });

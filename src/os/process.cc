@@ -4,8 +4,10 @@
 #include <poll.h>
 #include <spawn.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "base/scope_exit.h"
@@ -13,6 +15,74 @@
 #include "os/pid_file.h"
 
 namespace caldera {
+namespace {
+
+std::vector<char*> make_argument_pointers(const std::vector<std::string>& arguments) {
+  std::vector<char*> pointers;
+  pointers.reserve(arguments.size() + 1);
+  for (const std::string& argument : arguments) {
+    pointers.push_back(const_cast<char*>(argument.c_str()));
+  }
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+void reset_signals(posix_spawnattr_t& attributes) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  posix_spawnattr_setsigmask(&attributes, &signals);
+  sigfillset(&signals);
+  posix_spawnattr_setsigdefault(&attributes, &signals);
+}
+
+Result<pid_t> start_command(const std::vector<std::string>& arguments) {
+  posix_spawn_file_actions_t actions;
+  posix_spawnattr_t attributes;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawnattr_init(&attributes);
+  const ScopeExit release([&] {
+    posix_spawn_file_actions_destroy(&actions);
+    posix_spawnattr_destroy(&attributes);
+  });
+  posix_spawn_file_actions_adddup2(&actions, STDERR_FILENO, STDOUT_FILENO);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  reset_signals(attributes);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+  const std::vector<char*> pointers = make_argument_pointers(arguments);
+  pid_t pid = 0;
+  if (const int error =
+          posix_spawnp(&pid, pointers.front(), &actions, &attributes, pointers.data(), environ)) {
+    return make_system_error(error, "cannot start " + arguments.front());
+  }
+  return pid;
+}
+
+Status wait_for_success(pid_t pid) {
+  int status = 0;
+  if (TEMP_FAILURE_RETRY(waitpid(pid, &status, 0)) < 0) {
+    return make_system_error(errno, fmt::format("cannot wait for process {}", pid));
+  }
+  if (WIFSIGNALED(status)) {
+    return make_error(ErrorCode::kIo, "ended by signal {}", WTERMSIG(status));
+  }
+  if (WEXITSTATUS(status) != 0) {
+    return make_error(ErrorCode::kIo, "exit status {}", WEXITSTATUS(status));
+  }
+  return {};
+}
+
+}  // namespace
+
+std::vector<Status> run_commands(const std::vector<std::vector<std::string>>& commands) {
+  std::vector<Result<pid_t>> pids;
+  std::ranges::transform(commands, std::back_inserter(pids), start_command);
+  std::vector<Status> results;
+  results.reserve(pids.size());
+  for (const Result<pid_t>& pid : pids) {
+    results.push_back(pid ? wait_for_success(*pid) : std::unexpected(pid.error()));
+  }
+  return results;
+}
 
 Result<std::string> get_executable_path() {
   std::error_code error;
@@ -48,20 +118,11 @@ Result<ProcessHandle> ProcessHandle::spawn(const std::vector<std::string>& argum
   posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
   posix_spawn_file_actions_addchdir_np(&actions, "/");
 
-  sigset_t signals;
-  sigemptyset(&signals);
-  posix_spawnattr_setsigmask(&attributes, &signals);
-  sigfillset(&signals);
-  posix_spawnattr_setsigdefault(&attributes, &signals);
+  reset_signals(attributes);
   posix_spawnattr_setflags(&attributes,
                            POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
 
-  std::vector<char*> pointers;
-  pointers.reserve(arguments.size() + 1);
-  for (const std::string& argument : arguments) {
-    pointers.push_back(const_cast<char*>(argument.c_str()));
-  }
-  pointers.push_back(nullptr);
+  const std::vector<char*> pointers = make_argument_pointers(arguments);
   pid_t pid = 0;
   if (const int error =
           posix_spawn(&pid, pointers.front(), &actions, &attributes, pointers.data(), environ)) {

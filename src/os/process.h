@@ -16,6 +16,10 @@ namespace caldera {
 // Returns the path of the running program.
 Result<std::string> get_executable_path();
 
+// Runs `commands` concurrently, and returns whether each has exited with status 0. They read
+// /dev/null, and write to the stderr of this process. Their programs are searched in PATH.
+std::vector<Status> run_commands(const std::vector<std::vector<std::string>>& commands);
+
 // A handle to a process, which stays bound to it even if its pid is reused.
 class ProcessHandle {
  public:

@@ -9,4 +9,8 @@ namespace caldera::methods {
 inline constexpr rpc::Method<proto::GetVolumeActivityRequest, proto::VolumeActivity>
     kGetVolumeActivity{650};
 
+// Answered by any replica of the cluster group.
+inline constexpr rpc::Method<proto::MeasureStorageNodesRequest, proto::StorageNodeMeasurements>
+    kMeasureStorageNodes{651};
+
 }  // namespace caldera::methods

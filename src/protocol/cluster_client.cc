@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "base/log.h"
 #include "protocol/cluster_methods.h"
 #include "protocol/commit_message.h"
@@ -224,6 +225,10 @@ Status ClusterClient::apply_view(const proto::ClusterView& view) {
     live_bytes_ = view.live_bytes();
     ++storage_change_count_;
   }
+  if (view.has_copysets()) {
+    copysets_ = view.copysets();
+    copyset_checksum_ = compute_checksum(to_bytes(copysets_));
+  }
   if (!view.shards().empty()) {  // A delta omits unchanged layouts.
     RETURN_IF_ERROR(apply_group_layouts(view));
   }
@@ -265,6 +270,9 @@ Task<> ClusterClient::run_refresh_loop() {
     if (options_.tracks_storage_nodes && !request.include_storage_nodes()) {
       request.set_include_storage_nodes(true);
       request.clear_known_version();
+    }
+    if (options_.tracks_copysets) {
+      request.set_copyset_checksum(copyset_checksum_);
     }
     ++started_refresh_count_;
     request.set_allows_stale_view(required_refresh_count_ <= view_count_);

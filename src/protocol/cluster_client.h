@@ -32,6 +32,7 @@ struct StorageNode {
 struct ClusterClientOptions {
   std::vector<Address> metadata_addresses;  // Used until the first view is loaded.
   bool tracks_storage_nodes = true;
+  bool tracks_copysets = false;  // For a process that places stripes.
   Duration refresh_interval = 1s;
   // For storage nodes, which may be thousands and for whose calls no I/O waits. In a large cluster,
   // their calls to shards stay queued at a busy leader and have jitter, as control requests do.
@@ -54,6 +55,10 @@ class ClusterClient {
     return options_.metadata_addresses;
   }
   void track_storage_nodes() { options_.tracks_storage_nodes = true; }
+
+  // As encode_copysets() has written them. Empty unless they are stored and tracked.
+  const std::string& get_copysets() const { return copysets_; }
+  uint32_t get_copyset_checksum() const { return copyset_checksum_; }
 
   // Loads a view that is at least as new as this call. Fails with kUnsupported if the cluster has a
   // newer format than this release.
@@ -178,6 +183,8 @@ class ClusterClient {
   Status view_status_;  // Of the last attempt to load a view.
   HashMap<NodeId, StorageNode> storage_nodes_;
   uint32_t gateway_count_ = 0;
+  std::string copysets_;
+  uint32_t copyset_checksum_ = 0;
   uint64_t live_bytes_ = 0;
   uint64_t view_count_ = 0;
   uint64_t storage_change_count_ = 0;

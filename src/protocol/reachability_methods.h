@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/units.h"
+#include "protocol/identifiers.h"
 #include "protocol/reachability.pb.h"
 #include "rpc/method.h"
 
@@ -12,6 +13,11 @@ inline constexpr uint32_t kCompleteLinkReportMarker = 0;
 
 // Of CheckReachabilityRequest::padding. It is above a jumbo frame.
 inline constexpr size_t kReachabilityPaddingSize = 10 * kKiB;
+
+// Returns which replica of the cluster group checks `node`, and so keeps a connection to it.
+inline size_t get_checking_replica_index(NodeId node, size_t replica_count) {
+  return get_host_id(node).value % replica_count;
+}
 
 }  // namespace caldera
 

@@ -131,6 +131,7 @@ constexpr auto kRules = std::to_array<MethodRule>({
     {600, "PollJob", kWorker},
     {601, "ListFlattenJobs", kWorker},
     {650, "GetVolumeActivity", kNoOtherRole, kGateway},
+    {651, "MeasureStorageNodes"},
 
     {700, "GetHistoryStatus"},
     {701, "ReadGroupState"},

@@ -83,7 +83,8 @@ Task<Status> SelfTest::test_network() {
 // Fails if some replica of the cluster group cannot reach this node, and none can.
 Task<Status> SelfTest::ask_replicas() {
   const std::vector<Address> replicas = cluster_.get_cluster_group().get_replicas();
-  const size_t first_index = get_host_id(store_.get_identity().node).value;
+  const size_t first_index =
+      get_checking_replica_index(store_.get_identity().node, replicas.size());
   std::vector<std::optional<Status>> results(replicas.size());
   const auto has_passed = [&] {
     return std::ranges::any_of(results, [](const auto& result) { return result && *result; });

@@ -44,7 +44,8 @@ class Worker final : public JobExecutor {
  public:
   Worker(Runtime runtime, WorkerOptions options)
       : options_(std::move(options)),
-        cluster_(runtime, {.metadata_addresses = options_.metadata_addresses}) {}
+        cluster_(runtime,
+                 {.metadata_addresses = options_.metadata_addresses, .tracks_copysets = true}) {}
 
   Task<> run() {
     tasks_.spawn(send_heartbeats());

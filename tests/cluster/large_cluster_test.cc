@@ -4,10 +4,14 @@
 #include <ranges>
 
 #include "base/counters.h"
+#include "chunk/copysets.h"
+#include "chunk/node_table.h"
 #include "chunk/storage_link_monitor.h"
 #include "cluster/fault_fixture.h"
 #include "gateway/storage_access_probe.h"
+#include "management/activity.h"
 #include "management/check.h"
+#include "management/drain.h"
 #include "management/maintenance.h"
 
 namespace caldera {
@@ -145,6 +149,72 @@ TEST_F(LargeClusterTest, ViewFromANewLeaderFollowsARackThatRestarts) {
   EXPECT_EQ(read_block(client, 0), make_block('b'));
   EXPECT_THAT(run(management::check_cluster(cluster->make_context(), {})).value().problems,
               testing::IsEmpty());
+}
+
+TEST_F(LargeClusterTest, TopMeasuresStorageNodesThroughTheReplicas) {
+  nbd::Client& client = start_large_cluster();
+  run_for(30s);
+  const auto measure_activity = [&](uint32_t interval_seconds) {
+    std::optional<Result<management::ActivityReport>> report;
+    management::Context context = cluster->make_context();
+    cluster->get_client().spawn(store_result(
+        management::measure_activity(context, {.interval_seconds = interval_seconds}), report));
+    while (!report) {
+      EXPECT_TRUE(write_block(client, 0, 'b'));
+      run_for(100ms);
+    }
+    // Simulated gateways and workers serve no counters.
+    std::erase(report->value().unresponsive_nodes, "gateway-0");
+    std::erase(report->value().unresponsive_nodes, "worker-0");
+    return report->value();
+  };
+
+  management::ActivityReport report;
+  EXPECT_LT(measure_counter("rpc_connections_opened", [&] { report = measure_activity(2); }),
+            kNodeCount / 4);
+  EXPECT_THAT(report.unresponsive_nodes, testing::IsEmpty());
+  EXPECT_GT(report.stages.at({NodeRole::kStorage, "storage_append"}).per_second, 0);
+  EXPECT_THAT(measure_activity(management::kMaxActivitySeconds).unresponsive_nodes,
+              testing::IsEmpty());
+
+  // The nodes of a replica that does not answer are measured directly.
+  const std::string follower = find_leader(0) == "metadata-2" ? "metadata-1" : "metadata-2";
+  cluster->get_node(follower).process.crash();
+  cluster->get_node("storage-7").process.crash();
+  EXPECT_THAT(measure_activity(2).unresponsive_nodes, testing::ElementsAre(follower, "storage-7"));
+}
+
+TEST_F(LargeClusterTest, StoredCopysetsSurviveRestartsAndLoseOnlyADrainedNode) {
+  nbd::Client& client = start_large_cluster();
+  const auto load_copysets = [&]() -> Task<std::vector<Copyset>> {
+    ClusterClient viewer(
+        cluster->get_client().get_runtime(),
+        {.metadata_addresses = cluster->make_context().cluster.get_configured_addresses(),
+         .tracks_copysets = true});
+    CALDERA_ASSERT(co_await viewer.refresh_view());
+    NodeTable table;
+    table.update(viewer, {});
+    EXPECT_TRUE(encode_copysets(table.get_copysets()) == viewer.get_copysets());
+    co_return table.get_copysets();
+  };
+  run_for(20s);
+  const std::vector<Copyset> initial = run(load_copysets());
+  ASSERT_EQ(initial.size(), kNodeCount * kCopysetsPerNode / kCopysetSize);
+
+  ASSERT_TRUE(run(management::start_drain(cluster->make_context(), {.names = {"storage-5"}})));
+  for (const simulation::Node* node : cluster->get_nodes(NodeRole::kMetadata)) {
+    node->process.restart();
+  }
+  run_for(40s);
+
+  const std::vector<Copyset> adapted = run(load_copysets());
+  ASSERT_EQ(adapted.size(), initial.size());
+  size_t changed_count = 0;
+  for (size_t index = 0; index < initial.size(); ++index) {
+    changed_count += adapted[index] == initial[index] ? 0 : 1;
+  }
+  EXPECT_EQ(changed_count, kCopysetsPerNode);
+  EXPECT_TRUE(write_block(client, 0, 'b'));
 }
 
 }  // namespace

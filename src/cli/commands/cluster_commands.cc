@@ -142,6 +142,7 @@ void add_cluster_commands(Command& program) {
               run_deployment<write_changed_files>)
       .add_text("--dir", arguments.directory, "The output directory of 'cluster init'");
   add_command("wait", "Return when every node of the inventory is up", run_wait);
+  add_restart_command(group);
   group.add_command("form", "Let nodes on blank disks serve as a new cluster", run_form, arguments);
   group
       .add_command("finalize-upgrade", "Activate the newest format, once every node supports it",

@@ -22,6 +22,7 @@ void add_health_commands(Command& program);
 void add_top_command(Command& program);
 void add_node_commands(Command& program);
 void add_cluster_commands(Command& program);
+void add_restart_command(Command& group);
 void add_metadata_commands(Command& program);
 void add_disk_commands(Command& program);
 void add_recovery_commands(Command& group);

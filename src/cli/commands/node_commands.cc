@@ -101,12 +101,26 @@ Status run_remove(const GlobalOptions& options, const Arguments& arguments) {
   return print_result(options, "Removed", run_operation(options, remove, arguments.selection));
 }
 
+Result<management::StopAssessment> assess_selection(const GlobalOptions& options,
+                                                    const Arguments& arguments) {
+  const Duration timeout =
+      arguments.waits ? options.get_timeout(kRestartTimeout) : options.get_timeout();
+  if (!arguments.duration) {
+    return run_operation_for(
+        timeout, options,
+        arguments.waits ? management::wait_until_safe_to_stop : management::assess_stop,
+        arguments.selection);
+  }
+  ASSIGN_OR_RETURN(const uint32_t seconds, parse_duration_seconds(*arguments.duration));
+  return run_operation_for(
+      timeout, options,
+      arguments.waits ? management::wait_and_reserve_stop : management::reserve_stop,
+      arguments.selection, std::chrono::seconds(seconds));
+}
+
 Status run_safe_to_stop(const GlobalOptions& options, const Arguments& arguments) {
   ASSIGN_OR_RETURN(const management::StopAssessment assessment,
-                   arguments.waits
-                       ? run_operation_for(options.get_timeout(kRestartTimeout), options,
-                                           management::wait_until_safe_to_stop, arguments.selection)
-                       : run_operation(options, management::assess_stop, arguments.selection));
+                   assess_selection(options, arguments));
   const std::string subject = describe_names("node", assessment.names);
   if (options.prints_json) {
     print_json(management::make_stop_assessment_json(assessment));
@@ -203,7 +217,9 @@ void add_node_commands(Command& program) {
           "Also gateways with volumes, and draining nodes whose previous copies are then lost");
   add_selection_command(nodes, "safe-to-stop", "Check that I/O continues without some nodes",
                         run_safe_to_stop)
-      .add_flag("--wait", arguments.waits, "Return when it is safe");
+      .add_flag("--wait", arguments.waits, "Return when it is safe")
+      .add_optional_text("--reserve", arguments.duration,
+                         "If it is safe, start their maintenance for a duration such as 30m");
   add_selection_command(nodes, "wait", "Return when restarted nodes are up", run_wait);
 
   Command maintenance = program.add_group("maintenance", "Defer repair during a planned outage");

@@ -175,6 +175,8 @@ MetadataConfig read_metadata_config(TomlReader& reader) {
   if (reader.contains("shard_count")) {
     config.options.initial_shard_count = reader.get_count("shard_count", 1, kMaxShardCount);
   }
+  read_optional_size(reader, "cluster_repair_bytes_per_second", kMiB,
+                     config.options.jobs.cluster_repair_bytes_per_second);
   config.options.cluster.requires_formation_request = true;
   if (reader.contains("initial_storage_host_count")) {
     config.options.cluster.initial_storage_host_count =

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/scope_exit.h"
+#include "metadata/cluster/copyset_keeper.h"
 #include "metadata/cluster/disk_substitution.h"
 #include "metadata/cluster/format_support.h"
 #include "metadata/cluster/gateway_peers.h"
@@ -99,6 +100,17 @@ Task<Status> check_not_outdated(ClusterContext context, proto::RegisterStorageNo
 void add_group_layouts(const ClusterState& state, proto::Membership& membership) {
   *membership.add_groups() = state.cluster_group;
   membership.mutable_groups()->Add(state.shards.begin(), state.shards.end());
+}
+
+void add_metadata_maintenance(const NodeRegistry& registry, proto::Membership& membership) {
+  const int64_t time = get_wall_time().time_since_epoch() / 1s;
+  for (proto::Membership::Service& service : *membership.mutable_services()) {
+    const auto entry = registry.get_metadata_maintenance().find(service.registration().name());
+    if (service.registration().role() == Service::ROLE_METADATA &&
+        entry != registry.get_metadata_maintenance().end() && entry->second > time) {
+      service.set_maintenance_end_time(entry->second);
+    }
+  }
 }
 
 // Returns the identifier that the disk of `request` has stored, if `state` has it for that disk and
@@ -296,6 +308,7 @@ Task<> ClusterService::run_background_work() {
   tasks.spawn(delete_expired_volumes(context_));
   tasks.spawn(retire_nodes_in_shards(context_));
   tasks.spawn(log_substitutions());
+  tasks.spawn(store_copysets(context_));
   co_await tasks.join();
 }
 
@@ -397,6 +410,10 @@ Task<Result<ClusterService::EncodedView>> ClusterService::get_cluster_view(
     encoded = *full_view_;
   } else {
     monitor->fill_view(request, view);
+  }
+  if (request.has_copyset_checksum() &&
+      request.copyset_checksum() != context_.get_state().copyset_checksum) {
+    view.set_copysets(context_.get_state().copysets);
   }
   view.set_live_bytes(live_bytes_);
   view.set_is_unused(!context_.machine.has_had_volume());
@@ -516,6 +533,7 @@ Task<Result<proto::Membership>> ClusterService::get_membership(
                               std::ranges::distance(directory.get_trashed_volumes()));
   const ClusterState& state = context_.get_state();
   add_group_layouts(state, membership);
+  add_metadata_maintenance(state.nodes, membership);
   membership.set_format_version(state.format_version);
   co_return membership;
 }
@@ -548,11 +566,16 @@ Result<proto::HistoryStatus> ClusterService::get_history_status() {
 }
 
 Task<Result<proto::Empty>> ClusterService::set_maintenance(proto::SetMaintenanceRequest request) {
+  // A replica of release 0.3.0 would apply the rest of a command that this one rejects.
+  if (!request.metadata_names().empty()) {
+    CO_RETURN_IF_ERROR(require_format_version(context_.get_state().format_version, kFormatVersion4,
+                                              "the maintenance of a metadata node"));
+  }
   Command command;
   command.set_request_id(request.request_id());
   *command.mutable_set_maintenance()->mutable_request() = std::move(request);
   command.mutable_set_maintenance()->set_time(get_wall_time().time_since_epoch() / 1s);
-  return propose_command(std::move(command));
+  co_return co_await propose_command(std::move(command));
 }
 
 template <bool kIgnoresSources>

@@ -73,6 +73,11 @@ Status validate_shard_count(uint32_t shard_count) {
   return {};
 }
 
+void ClusterState::set_copysets(std::string bytes) {
+  copysets = std::move(bytes);
+  copyset_checksum = compute_checksum(to_bytes(copysets));
+}
+
 Status ClusterState::apply_command(uint64_t index, const Command& command) {
   if (!is_bootstrapped() && !command.has_bootstrap()) {
     return make_error(ErrorCode::kUnavailable, "the cluster is not bootstrapped yet");
@@ -150,6 +155,10 @@ Status ClusterState::dispatch_command(uint64_t index, const Command& command) {
     case Command::kSetMaintenance:
       RETURN_IF_ERROR(check_assumed_nodes(*this, command.set_maintenance().request()));
       return nodes.set_maintenance(command.set_maintenance(), format_version);
+    case Command::kSetCopysets:
+      RETURN_IF_ERROR(require_format_version(format_version, kFormatVersion4, "a copyset table"));
+      set_copysets(command.set_copysets());
+      return {};
     case Command::kSetRebalance:
       nodes.set_rebalancing(command.set_rebalance().is_running());
       return {};

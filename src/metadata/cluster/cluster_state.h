@@ -30,6 +30,10 @@ struct ClusterState {
   IdempotencyTable idempotency_keys;
   Revocations revocations;
   TokenTable api_tokens;
+  std::string copysets;  // See encode_copysets(). Writers adapt them to their view.
+  uint32_t copyset_checksum = 0;
+
+  void set_copysets(std::string bytes);
 
   bool is_bootstrapped() const { return !cluster_uuid.empty(); }
 

@@ -66,6 +66,12 @@ class ClusterCheckpoint final : public raft::Checkpoint {
     for (const auto& [name, token] : state_->api_tokens.get_tokens()) {
       *header.add_api_tokens() = token;
     }
+    header.set_copysets(state_->copysets);
+    for (const auto& [name, end_time] : state_->nodes.get_metadata_maintenance()) {
+      Piece::MetadataMaintenance& maintenance = *header.add_metadata_maintenance();
+      maintenance.set_name(name);
+      maintenance.set_end_time(end_time);
+    }
     header.set_generation(state_->generation);
     header.set_last_skipped_host(state_->nodes.get_last_skipped_host().value);
     state_->directory.save_header(header);
@@ -168,6 +174,10 @@ class ClusterStateMachine::Restorer final : public raft::CheckpointRestorer {
     state_->revocations = rpc::decode_revocations(header.revocations());
     for (const proto::ApiToken& token : header.api_tokens()) {
       state_->api_tokens.restore_token(token);
+    }
+    state_->set_copysets(header.copysets());
+    for (const Piece::MetadataMaintenance& maintenance : header.metadata_maintenance()) {
+      state_->nodes.restore_metadata_maintenance(maintenance.name(), maintenance.end_time());
     }
     state_->generation = header.generation();
     state_->nodes.restore_last_skipped_host(HostId(header.last_skipped_host()));

@@ -301,10 +301,35 @@ Status NodeRegistry::remove_nodes(const proto::RemoveNodesRequest& request) {
   return {};
 }
 
+Status NodeRegistry::check_metadata_maintenance(
+    const proto::ClusterCommand::SetMaintenance& command, FormatVersion version) const {
+  const proto::SetMaintenanceRequest& request = command.request();
+  if (request.metadata_names().empty()) {
+    return {};
+  }
+  RETURN_IF_ERROR(
+      require_format_version(version, kFormatVersion4, "the maintenance of a metadata node"));
+  for (const std::string& name : request.metadata_names()) {
+    if (!services_.contains({Service::ROLE_METADATA, name})) {
+      return make_error(ErrorCode::kNotFound, "metadata node '{}' does not exist", name);
+    }
+  }
+  for (const auto& [name, end_time] : metadata_maintenance_) {
+    if (request.duration_seconds() != 0 && end_time > command.time() &&
+        std::ranges::count(request.metadata_names(), name) == 0 &&
+        std::ranges::count(request.assumed_nodes().maintenance_metadata_names(), name) == 0) {
+      return make_error(ErrorCode::kConflict,
+                        "metadata node '{}' entered maintenance concurrently: try again", name);
+    }
+  }
+  return {};
+}
+
 Status NodeRegistry::set_maintenance(const proto::ClusterCommand::SetMaintenance& command,
                                      FormatVersion version) {
   const proto::SetMaintenanceRequest& request = command.request();
   ASSIGN_OR_RETURN(const std::set<NodeId> ids, find_node_ids(request.names()));
+  RETURN_IF_ERROR(check_metadata_maintenance(command, version));
   const bool is_start = request.duration_seconds() != 0;
   for (const auto& [name, id] : current_nodes_by_name_) {
     if (is_start && nodes_.at(id).maintenance_end_time() > command.time() && !ids.contains(id) &&
@@ -319,6 +344,14 @@ Status NodeRegistry::set_maintenance(const proto::ClusterCommand::SetMaintenance
     node.set_maintenance_end_time(
         is_start ? std::max<uint64_t>(min_end_time, command.time() + request.duration_seconds())
                  : 0);
+  }
+  for (const std::string& name : request.metadata_names()) {
+    if (is_start) {
+      int64_t& end_time = metadata_maintenance_[name];
+      end_time = std::max<int64_t>(end_time, command.time() + request.duration_seconds());
+    } else {
+      metadata_maintenance_.erase(name);
+    }
   }
   return {};
 }

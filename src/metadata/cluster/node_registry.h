@@ -31,6 +31,14 @@ class NodeRegistry {
     return services_;
   }
 
+  // The end times by name, in seconds since 1970. They may be in the past.
+  const std::map<std::string, int64_t>& get_metadata_maintenance() const {
+    return metadata_maintenance_;
+  }
+  void restore_metadata_maintenance(const std::string& name, int64_t end_time) {
+    metadata_maintenance_[name] = end_time;
+  }
+
   // Returns the node that has `name` now, or nullptr.
   const proto::StorageNodeRecord* find_storage_node(const std::string& name) const;
 
@@ -92,6 +100,9 @@ class NodeRegistry {
   // Adds a node that the registry has forgotten, as a replaced one, which may then return.
   void adopt_stored_node(const proto::RegisterStorageNodeRequest& request);
 
+  Status check_metadata_maintenance(const proto::ClusterCommand::SetMaintenance& command,
+                                    FormatVersion version) const;
+
   Result<std::set<NodeId>> find_node_ids(const NameList& names) const;
   RackSpread get_active_spread(const std::set<NodeId>& excluded) const;
   HostId choose_host_id(const std::string& host_name) const;
@@ -99,6 +110,7 @@ class NodeRegistry {
 
   std::map<NodeId, proto::StorageNodeRecord> nodes_;
   std::map<ServiceKey, proto::ServiceHeartbeatRequest> services_;
+  std::map<std::string, int64_t> metadata_maintenance_;
   HostId last_skipped_host_;
 
   // Derived from `nodes_`.

@@ -11,14 +11,19 @@ void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes,
   hosts_by_class_ = {};
   HostSpaces hosts;
   size_t healthy_count = 0;
+  used_bytes_ = 0;
   for (const auto& [id, storage_node] : nodes) {
     Node& node = nodes_[id];
     node.state = storage_node.info.state();
     node.host = get_host_domain(id, storage_node.info);
     node.is_in_maintenance = storage_node.info.maintenance_end_time() != 0;
     node.is_absent = std::ranges::binary_search(absent_.nodes, id);
+    if (node.state != proto::NODE_STATE_RETIRED) {
+      used_bytes_ += storage_node.info.space().used_bytes();
+    }
     if (storage_node.info.is_up()) {
       node.down_time.reset();
+      node.failed_host_bytes = 0;
     } else if (!node.down_time) {
       node.down_time = get_time();
     }
@@ -32,6 +37,7 @@ void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes,
       hosts_by_class_[proto::SPACE_CLASS_MOVE].insert(node.host);
     }
   }
+  record_failed_hosts(nodes);
   can_hold_all_data_ =
       !is_outage(absent_.fraction) ||
       has_repair_space(to_raw_bytes(live_bytes), hosts.compute_balanced_capacity());
@@ -45,6 +51,24 @@ void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes,
   needs_exact_counts_ = is_near_live_limit(std::min(to_raw_bytes(live_bytes), space_.used_bytes),
                                            find_live_limit(nodes));
   relocation_budget_ = compute_relocation_budget(space_, healthy_count);
+}
+
+// The nodes of a host return one by one, so a node keeps its value until it is up itself.
+void ClusterConditions::record_failed_hosts(const HashMap<NodeId, StorageNode>& nodes) {
+  HashMap<HostDomain, uint64_t> bytes_by_host;
+  std::vector<NodeId> failed_nodes;
+  for (const NodeId id : absent_.nodes) {
+    if (const Node& node = nodes_.at(id);
+        node.state == proto::NODE_STATE_ACTIVE &&
+        !hosts_by_class_[proto::SPACE_CLASS_USER].contains(node.host)) {
+      bytes_by_host[node.host] += nodes.at(id).info.space().used_bytes();
+      failed_nodes.push_back(id);
+    }
+  }
+  for (const NodeId id : failed_nodes) {
+    Node& node = nodes_.at(id);
+    node.failed_host_bytes = bytes_by_host.at(node.host);
+  }
 }
 
 void ClusterConditions::record_unknown_node(NodeId id) {

@@ -14,6 +14,8 @@ class ClusterConditions {
   struct Node {
     proto::NodeState state = proto::NODE_STATE_ACTIVE;
     std::optional<Instant> down_time;  // The first of the consecutive samples in which it was down.
+    // The used bytes of its host, if all active nodes there were down in a sample of this outage.
+    uint64_t failed_host_bytes = 0;
     bool is_in_maintenance = false;
     bool is_absent = false;  // See AbsentNodes.
     HostDomain host;
@@ -44,6 +46,9 @@ class ClusterConditions {
   const std::vector<NodeId>& get_absent_nodes() const { return absent_.nodes; }
   const ClusterSpace& get_space() const { return space_; }
 
+  // Of all nodes that are not retired.
+  uint64_t get_used_bytes() const { return used_bytes_; }
+
   // Whether overwrites can continue after all fragments of the absent nodes have been rebuilt.
   bool can_hold_all_data() const { return can_hold_all_data_; }
 
@@ -54,11 +59,14 @@ class ClusterConditions {
   const RelocationBudget& get_relocation_budget() const { return relocation_budget_; }
 
  private:
+  void record_failed_hosts(const HashMap<NodeId, StorageNode>& nodes);
+
   HashMap<NodeId, Node> nodes_;
   FailureDomainMap domains_;
   std::array<HashSet<HostDomain>, proto::SPACE_CLASS_USER + 1> hosts_by_class_;
   AbsentNodes absent_;
   ClusterSpace space_;
+  uint64_t used_bytes_ = 0;
   bool can_hold_all_data_ = true;
   bool needs_exact_counts_ = false;
   RelocationBudget relocation_budget_;

@@ -49,6 +49,13 @@ struct JobOptions {
   // How long a node must be down before the only unavailable fragment of a chunk is rebuilt. It is
   // divided by the square of the number of unavailable fragments.
   Duration repair_delay = 30s;
+  // If all nodes of a host are down, it may be rebooting. A chunk that lacks only its fragment then
+  // waits for 1 s for each `host_bytes_per_delay_second` on the host, up to `max_reboot_delay`.
+  uint64_t host_bytes_per_delay_second = 2 * kGiB;
+  Duration max_reboot_delay = 10min;
+  // For the fragments that all shards together rebuild or drain. A chunk that lacks several
+  // fragments does not wait for it.
+  uint64_t cluster_repair_bytes_per_second = 8 * kGiB;
   Duration repair_sweep_interval = 1s;
   size_t max_repair_job_count = 64;
   size_t max_queued_repair_count = 65'536;

@@ -68,7 +68,8 @@ Status JobService::refresh_scheduler(SessionId session) {
 Task<> JobService::track_down_nodes() {
   bool has_seen_nodes = false;
   while (true) {
-    const Instant down_time = get_time() - (has_seen_nodes ? 0s : options_.repair_delay);
+    const Duration longest_delay = std::max(options_.repair_delay, options_.max_reboot_delay);
+    const Instant down_time = get_time() - (has_seen_nodes ? 0s : longest_delay);
     HashMap<NodeId, Instant> down_times;
     for (const auto& [id, node] : cluster_.get_storage_nodes()) {
       has_seen_nodes = true;

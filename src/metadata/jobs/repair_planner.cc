@@ -11,35 +11,49 @@ namespace {
 // A chunk that cannot be repaired must not keep the head of the queue from the others.
 constexpr int kRetryDelayFactor = 5;
 
+// A shard may save its share of the budget for this long, because workers poll at intervals.
+constexpr Duration kBudgetBurstTime = 1s;
+constexpr double kMinBudgetShare = 1.0 / 1024;
+
 }  // namespace
 
 void RepairPlanner::advance_sweep() {
-  if (!sweep_ && get_time() >= next_sweep_time_) {
+  if (!sweep_ && get_time() < next_sweep_time_) {
+    return;
+  }
+  const HashSet<NodeId> unhealthy_nodes = find_unhealthy_nodes();
+  if (!sweep_) {
     boost::unordered::erase_if(
         retry_times_, [now = get_time()](const auto& entry) { return entry.second <= now; });
-    if (has_unhealthy_fragments()) {
-      next_sweep_time_ = get_time() + options_.repair_sweep_interval;
-      sweep_.emplace();
+    if (unhealthy_nodes.empty() && state_.references.get_incomplete_object_count() == 0) {
+      return;
     }
+    next_sweep_time_ = get_time() + options_.repair_sweep_interval;
+    sweep_.emplace();
+    swept_block_count_ = 0;
   }
-  if (sweep_) {
-    sweep_ =
-        scan_tables(state_, *sweep_, options_.max_examined_chunk_count,
-                    [&](auto /*segments*/, const ChunkTable& chunks) { enqueue_chunks(chunks); });
-  }
+  const ChunkTable::NodeFilter filter(unhealthy_nodes);
+  sweep_ = scan_tables(state_, *sweep_, options_.max_examined_chunk_count,
+                       [&](auto /*segments*/, const ChunkTable& chunks) {
+                         swept_block_count_ += chunks.get_stored_block_count();
+                         enqueue_chunks(chunks.find_affected(filter));
+                       });
+  stored_block_count_ =
+      sweep_ ? std::max(stored_block_count_, swept_block_count_) : swept_block_count_;
 }
 
 std::optional<proto::RepairJob> RepairPlanner::claim_job(bool has_writes) {
   if (claimed_chunks_.size() >= options_.max_repair_job_count || get_time() < resume_time_) {
     return std::nullopt;
   }
-  const bool is_throttled =
-      has_writes && !claimed_chunks_.empty() && is_critical(cluster_.get_space());
+  const bool is_throttled = get_time() < budget_time_ || (has_writes && !claimed_chunks_.empty() &&
+                                                          is_critical(cluster_.get_space()));
   while (!queue_.empty() && (!is_throttled || queue_.begin()->first < kFragmentCount - 1)) {
     const ObjectId id = queue_.extract(queue_.begin()).value().second;
     const std::optional<Chunk> chunk = state_.find_chunk(id);
     const Diagnosis diagnosis = chunk ? diagnose_chunk(*chunk) : Diagnosis();
     if (diagnosis.targets != 0 && !retry_times_.contains(id) && claimed_chunks_.insert(id).second) {
+      charge_budget(*chunk, diagnosis.targets);
       proto::RepairJob job;
       job.set_map(state_.references.find_owner(id)->map.value);
       *job.mutable_chunk() = to_proto(*chunk);
@@ -71,15 +85,45 @@ void RepairPlanner::release_job(const proto::RepairJob& job, bool has_failed) {
   }
 }
 
-bool RepairPlanner::has_unhealthy_fragments() const {
-  return state_.references.get_incomplete_object_count() > 0 ||
-         std::ranges::any_of(state_.references.get_fragment_counts(), [&](const auto& entry) {
-           return !cluster_.get_node(entry.first).is_healthy() ||
-                  state_.retired_nodes.contains(entry.first);
-         });
+// A shard's share is its share of the stored data, so all shards finish at about the same time.
+void RepairPlanner::charge_budget(const Chunk& chunk, FragmentMask targets) {
+  const double share =
+      std::clamp(static_cast<double>(to_raw_bytes(stored_block_count_ * kBlockSize)) /
+                     static_cast<double>(std::max<uint64_t>(cluster_.get_used_bytes(), 1)),
+                 kMinBudgetShare, 1.0);
+  const uint64_t byte_count =
+      uint64_t{get_row_count(chunk.block_count)} * kRowSize * count_fragments(targets);
+  const std::chrono::duration<double> cost(
+      static_cast<double>(byte_count) /
+      (share * static_cast<double>(options_.cluster_repair_bytes_per_second)));
+  budget_time_ =
+      std::max(budget_time_, get_time() - kBudgetBurstTime) + std::chrono::ceil<Duration>(cost);
 }
 
-void RepairPlanner::enqueue_chunks(const ChunkTable& chunks) {
+HashSet<NodeId> RepairPlanner::find_unhealthy_nodes() const {
+  HashSet<NodeId> nodes;
+  for (const auto& [id, fragment_count] : state_.references.get_fragment_counts()) {
+    const ClusterConditions::Node node = cluster_.get_node(id);
+    if (node.state != proto::NODE_STATE_ACTIVE || (node.down_time && !node.is_in_maintenance) ||
+        state_.retired_nodes.contains(id)) {
+      nodes.insert(id);
+    }
+  }
+  return nodes;
+}
+
+Duration RepairPlanner::get_repair_delay(const ClusterConditions::Node& node,
+                                         uint32_t unavailable_count) const {
+  if (unavailable_count > 1) {
+    return options_.repair_delay / (unavailable_count * unavailable_count);
+  }
+  const auto second_count = static_cast<int64_t>(
+      std::min<uint64_t>(node.failed_host_bytes / options_.host_bytes_per_delay_second,
+                         options_.max_reboot_delay / 1s));
+  return std::max<Duration>(options_.repair_delay, second_count * 1s);
+}
+
+void RepairPlanner::enqueue_chunks(const std::vector<Chunk>& chunks) {
   for (const Chunk& chunk : chunks) {
     const Diagnosis diagnosis = diagnose_chunk(chunk);
     if (diagnosis.targets != 0 && !retry_times_.contains(chunk.id)) {
@@ -109,8 +153,7 @@ RepairPlanner::Diagnosis RepairPlanner::diagnose_chunk(const Chunk& chunk) const
   for (const uint32_t index : list_fragments(down)) {
     const ClusterConditions::Node node = cluster_.get_node(chunk.placement[index]);
     if (!node.is_in_maintenance &&
-        get_time() - *node.down_time >=
-            options_.repair_delay / (unavailable_count * unavailable_count)) {
+        get_time() - *node.down_time >= get_repair_delay(node, unavailable_count)) {
       targets |= to_fragment_mask(index);
     }
   }

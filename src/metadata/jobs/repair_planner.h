@@ -11,8 +11,8 @@
 namespace caldera {
 
 // Finds the chunks to repair or to move off draining nodes, those with the fewest fragments first.
-// While the shard references an unhealthy node or a missing fragment, it sweeps over all chunks in
-// bounded steps. See journal/repair-policy.md.
+// While the shard references a missing fragment, or an unhealthy node that is not just down for
+// maintenance, it sweeps over all chunks in bounded steps. See journal/repair-policy.md.
 class RepairPlanner {
  public:
   RepairPlanner(const ShardState& state, const ClusterConditions& cluster,
@@ -24,7 +24,8 @@ class RepairPlanner {
   bool is_idle() const { return !sweep_ && !has_jobs(); }
 
   // The job's chunk stays claimed until release_job(). If `has_writes` and space is critical,
-  // chunks that lack at most one fragment are repaired one at a time.
+  // chunks that lack at most one fragment are repaired one at a time. Such chunks also wait for the
+  // shard's share of `cluster_repair_bytes_per_second`.
   std::optional<proto::RepairJob> claim_job(bool has_writes);
   void release_job(const proto::RepairJob& job, bool has_failed);
 
@@ -35,8 +36,11 @@ class RepairPlanner {
     proto::SpaceClass space_class = proto::SPACE_CLASS_REPAIR;
   };
 
-  bool has_unhealthy_fragments() const;
-  void enqueue_chunks(const ChunkTable& chunks);
+  // Returns the referenced nodes whose fragments may be due for repair.
+  HashSet<NodeId> find_unhealthy_nodes() const;
+  void enqueue_chunks(const std::vector<Chunk>& chunks);
+  void charge_budget(const Chunk& chunk, FragmentMask targets);
+  Duration get_repair_delay(const ClusterConditions::Node& node, uint32_t unavailable_count) const;
   Diagnosis diagnose_chunk(const Chunk& chunk) const;
   Diagnosis limit_to_space(const Chunk& chunk, FragmentMask unavailable,
                            FragmentMask targets) const;
@@ -51,6 +55,9 @@ class RepairPlanner {
   std::set<std::pair<uint32_t, ObjectId>> queue_;  // By the number of available fragments.
   HashSet<ObjectId> claimed_chunks_;
   HashMap<ObjectId, Instant> retry_times_;
+  uint64_t swept_block_count_ = 0;        // Of the sweep in progress.
+  uint64_t stored_block_count_ = 0;       // Of the last complete sweep.
+  Instant budget_time_ = Instant::min();  // When the claimed jobs will have been paid for.
   Instant resume_time_ = Instant::min();  // Limits the rate of failing jobs.
 };
 

@@ -31,12 +31,22 @@ class ChunkTable::NodeDictionary {
     return find_code(node);
   }
 
+  size_t get_code_count() const { return nodes_.size(); }
+
   NodeId get_node(uint16_t code) const { return code == kNoCode ? NodeId() : nodes_[code]; }
 
  private:
   HashMap<NodeId, uint16_t> codes_;
   std::vector<NodeId> nodes_;
 };
+
+ChunkTable::NodeFilter::NodeFilter(const HashSet<NodeId>& nodes)
+    : dictionary_(NodeDictionary::get_shared()), is_excluded_(NodeDictionary::kNoCode + 1) {
+  std::fill_n(is_excluded_.begin(), dictionary_->get_code_count(), 1);
+  for (const NodeId node : nodes) {
+    is_excluded_[dictionary_->find_code(node)] = 0;
+  }
+}
 
 std::optional<Chunk> ChunkTable::find(ObjectId id) const {
   const auto row = std::ranges::lower_bound(rows_, id, {}, &Row::id);
@@ -54,6 +64,20 @@ std::vector<Chunk> ChunkTable::find_on_node(NodeId node) const {
   // All nodes without a code match each other.
   std::erase_if(chunks,
                 [&](const Chunk& chunk) { return std::ranges::count(chunk.placement, node) == 0; });
+  return chunks;
+}
+
+std::vector<Chunk> ChunkTable::find_affected(const NodeFilter& filter) const {
+  std::vector<Chunk> chunks;
+  for (const Row& row : rows_) {
+    uint8_t is_excluded = row.missing_fragments == 0 && nodes_ == filter.dictionary_ ? 1 : 0;
+    for (const uint16_t code : row.node_codes) {
+      is_excluded &= filter.is_excluded_[code];
+    }
+    if (is_excluded == 0) {
+      chunks.push_back(decode_row(row));
+    }
+  }
   return chunks;
 }
 

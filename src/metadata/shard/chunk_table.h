@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "base/hash_map.h"
 #include "chunk/failure_domain_map.h"
 #include "protocol/map_types.h"
 
@@ -14,7 +15,21 @@ namespace caldera {
 
 // Chunks, sorted by identifier, in 56 bytes each. Reads return copies.
 class ChunkTable {
+  class NodeDictionary;
+
  public:
+  // A set of nodes in the form in which rows name them.
+  class NodeFilter {
+   public:
+    explicit NodeFilter(const HashSet<NodeId>& nodes);
+
+   private:
+    friend class ChunkTable;
+
+    std::shared_ptr<NodeDictionary> dictionary_;
+    std::vector<uint8_t> is_excluded_;  // By code. Codes that are assigned later are not.
+  };
+
   // Invalidated by any modification.
   class Iterator : public boost::iterator_facade<Iterator, const Chunk,
                                                  std::random_access_iterator_tag, Chunk> {
@@ -46,6 +61,10 @@ class ChunkTable {
   // Returns the chunks that have a fragment on `node`, without decoding the others.
   std::vector<Chunk> find_on_node(NodeId node) const;
 
+  // Returns the chunks that have a missing fragment or one on a node of `filter`, without decoding
+  // the others. It may include chunks on nodes that no table knew when `filter` was made.
+  std::vector<Chunk> find_affected(const NodeFilter& filter) const;
+
   // Requires that `chunk.id` is absent.
   void insert(const Chunk& chunk);
 
@@ -62,8 +81,6 @@ class ChunkTable {
   Exposure get_exposure(const FailureDomainMap& domains) const;
 
  private:
-  class NodeDictionary;
-
   struct Row {
     ObjectId id;
     Version version;

@@ -14,11 +14,11 @@ constexpr Duration kViewTimeout = 200ms;
 // Returns the nodes with referenced fragments that are down, retired or not registered.
 HashSet<NodeId> find_unavailable_nodes(const ShardState& state, const ClusterClient& cluster,
                                        const proto::GetShardStatisticsRequest& request) {
+  const HashSet<uint32_t> down_nodes(request.down_nodes().begin(), request.down_nodes().end());
   HashSet<NodeId> nodes;
   for (const auto& [id, fragment_count] : state.references.get_fragment_counts()) {
     const StorageNode* const node = cluster.find_storage_node(id);
-    if (state.retired_nodes.contains(id) ||
-        std::ranges::count(request.down_nodes(), id.value) != 0 ||
+    if (state.retired_nodes.contains(id) || down_nodes.contains(id.value) ||
         (node == nullptr
              ? !cluster.get_storage_nodes().empty()
              : !node->info.is_up() || node->info.state() == proto::NODE_STATE_RETIRED)) {
@@ -29,7 +29,7 @@ HashSet<NodeId> find_unavailable_nodes(const ShardState& state, const ClusterCli
 }
 
 // `domains` is null unless an object has several fragments on one host.
-void count_degraded_objects(std::span<const TailSegment> segments, const ChunkTable& chunks,
+void count_degraded_objects(std::span<const TailSegment> segments, const auto& chunks,
                             const HashSet<NodeId>& unavailable_nodes,
                             const FailureDomainMap* domains, proto::ShardStatistics& statistics) {
   const auto is_degraded = [&](const auto& object) {
@@ -142,6 +142,7 @@ Task<proto::ShardStatistics> collect_statistics(const ShardState& state, Cluster
   const HashSet<NodeId> unavailable_nodes = find_unavailable_nodes(state, cluster, request);
   const bool has_degraded_objects =
       !unavailable_nodes.empty() || state.references.get_incomplete_object_count() != 0;
+  const ChunkTable::NodeFilter filter(unavailable_nodes);
   statistics.set_has_other_layout(request.layout_hash() != domains.get_layout_hash());
   const auto add_table = [&](std::span<const TailSegment> segments, const ChunkTable& chunks) {
     uint64_t block_count = chunks.get_stored_block_count();
@@ -158,9 +159,11 @@ Task<proto::ShardStatistics> collect_statistics(const ShardState& state, Cluster
                                      count_pinned_segments(state, segments));
     statistics.set_host_exposed_count(statistics.host_exposed_count() + exposure.by_host_count);
     statistics.set_rack_exposed_count(statistics.rack_exposed_count() + exposure.by_rack_count);
-    if (has_degraded_objects || exposure.by_host_count != 0) {
-      count_degraded_objects(segments, chunks, unavailable_nodes,
-                             exposure.by_host_count != 0 ? &domains : nullptr, statistics);
+    if (exposure.by_host_count != 0) {
+      count_degraded_objects(segments, chunks, unavailable_nodes, &domains, statistics);
+    } else if (has_degraded_objects) {
+      count_degraded_objects(segments, chunks.find_affected(filter), unavailable_nodes, nullptr,
+                             statistics);
     }
   };
   statistics.set_lost_object_count(std::ranges::count_if(state.maps, [](const auto& entry) {

@@ -125,6 +125,7 @@ const std::map<std::string, Equivalent> kEquivalents = {
 // Groups, commands and arguments, by the reason why they have no equivalent. docs/api.md lists them.
 const std::map<std::string, Names> kExceptions = {
     {"A request is its own confirmation", {"--yes"}},
+    {"Starting a maintenance is the same change", {"node safe-to-stop --reserve"}},
     {"A client polls the state", {"--wait"}},
     {"It transfers a local file, and NBD carries volume data",
         {"backup", "volume import", "volume export"}},
@@ -136,7 +137,8 @@ const std::map<std::string, Names> kExceptions = {
     {"It acts on the hypervisor",
         {"device", "guest", "relay", "volume map", "volume unmap", "volume attach --format",
          "volume attach --user", "volume attach --disk-index"}},
-    {"It runs processes, or writes a disk, on the local host", {"bench", "dev", "disk", "run"}},
+    {"It runs processes, or writes a disk, on the local host", 
+        {"bench", "cluster restart", "dev", "disk", "run"}},
 };
 // clang-format on
 

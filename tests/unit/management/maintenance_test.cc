@@ -65,8 +65,9 @@ TEST_F(MaintenanceTest, StatusExplainsANodeThatIsDownForMaintenance) {
 TEST_F(MaintenanceTest, RejectsInvalidArguments) {
   EXPECT_THAT(run(start_maintenance, first, 0s),
               is_error(ErrorCode::kInvalidArgument, "0 seconds"));
-  EXPECT_THAT(run(start_maintenance, select_names({"gateway-0"}), 1s),
-              is_error(ErrorCode::kNotFound, "no storage node is called \"gateway-0\""));
+  EXPECT_THAT(
+      run(start_maintenance, select_names({"gateway-0"}), 1s),
+      is_error(ErrorCode::kNotFound, "no storage or metadata node is called \"gateway-0\""));
   EXPECT_THAT(run(start_drain, {.rack = "absent"}), is_error(ErrorCode::kNotFound, "absent"));
   EXPECT_THAT(run(start_drain, {}), is_error(ErrorCode::kInvalidArgument, "a host or a rack"));
 }

@@ -170,6 +170,39 @@ TEST_F(ClusterStateTest, ChangedNodesGiveTheMembershipOfAFullSynchronization) {
   EXPECT_GT(partial_count, 100);
 }
 
+TEST_F(ClusterStateTest, CheckpointHasTheCopysetsAndTheMaintenanceOfMetadataNodes) {
+  Command copysets;
+  copysets.set_set_copysets(std::string(64, '\1'));
+  Command service;
+  service.mutable_register_service()->set_role(proto::ServiceHeartbeatRequest::ROLE_METADATA);
+  service.mutable_register_service()->set_name("metadata");
+  service.mutable_register_service()->set_raft_address("m:1");
+  Command maintenance;
+  maintenance.mutable_set_maintenance()->set_time(100);
+  maintenance.mutable_set_maintenance()->mutable_request()->set_duration_seconds(20);
+  maintenance.mutable_set_maintenance()->mutable_request()->add_metadata_names("metadata");
+  Command activation;
+  activation.mutable_activate_format()->set_format_version(kFormatVersion4);
+  ASSERT_TRUE(apply_command(service));
+  EXPECT_FALSE(apply_command(copysets));
+  EXPECT_FALSE(apply_command(maintenance));
+  ASSERT_TRUE(apply_command(activation));
+  ASSERT_TRUE(apply_command(copysets));
+  ASSERT_TRUE(apply_command(maintenance));
+
+  ClusterStateMachine restored;
+  const auto restorer = restored.begin_restore();
+  for (const std::string& piece : read_pieces(*machine->capture_checkpoint())) {
+    ASSERT_TRUE(restorer->add_piece(piece));
+  }
+  ASSERT_TRUE(restorer->finish());
+
+  EXPECT_EQ(restored.get_state().copysets, copysets.set_copysets());
+  EXPECT_EQ(restored.get_state().copyset_checksum, get_state().copyset_checksum);
+  EXPECT_THAT(restored.get_state().nodes.get_metadata_maintenance(),
+              testing::ElementsAre(testing::Pair("metadata", 120)));
+}
+
 TEST_F(ClusterStateTest, IgnoresSecondBootstrap) {
   ASSERT_TRUE(apply_command(make_bootstrap("other", 5)));
   EXPECT_EQ(get_state().cluster_uuid, "id");

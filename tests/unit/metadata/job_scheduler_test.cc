@@ -318,6 +318,67 @@ TEST_F(JobSchedulerTest, RepairWaitsOutAReboot) {
   EXPECT_EQ(poll_job(2s).value().repair().fragments(), 0b1);
 }
 
+TEST_F(JobSchedulerTest, RepairWaitsLongerForAHostWithMuchData) {
+  set_free_percent(50, /*percent_bytes=*/8 * kGiB);
+  add_run(1);
+  get_info(1).set_is_up(false);
+  EXPECT_FALSE(poll_job());
+  EXPECT_FALSE(poll_job(198s));
+  EXPECT_EQ(poll_job(2s).value().repair().fragments(), 0b1);
+}
+
+TEST_F(JobSchedulerTest, RebootDelayIsBoundedAndLastsUntilEachNodeHasReturned) {
+  const NodeId sibling = make_node_id(get_host_id(get_node(1)), 2);
+  nodes[sibling].info.set_name("sibling");
+  set_free_percent(50, /*percent_bytes=*/kTiB);
+  add_run(1);
+  get_info(1).set_is_up(false);
+  EXPECT_FALSE(poll_job());
+  nodes[sibling].info.set_is_up(true);
+  EXPECT_FALSE(poll_job(options.max_reboot_delay - 2s));
+  EXPECT_TRUE(poll_job(2s).value().has_repair());
+}
+
+TEST_F(JobSchedulerTest, FailedDiskOfARunningHostGetsNoRebootDelay) {
+  nodes[make_node_id(get_host_id(get_node(1)), 2)].info.set_is_up(true);
+  set_free_percent(50, /*percent_bytes=*/kTiB);
+  add_run(1);
+  get_info(1).set_is_up(false);
+  EXPECT_FALSE(poll_job());
+  EXPECT_TRUE(poll_job(options.repair_delay).value().has_repair());
+}
+
+TEST_F(JobSchedulerTest, ChunkThatLacksTwoFragmentsGetsNoRebootDelay) {
+  nodes[get_node(13)].info.set_is_up(true);
+  set_free_percent(50, /*percent_bytes=*/kTiB);
+  add_run(1);
+  get_info(1).set_is_up(false);
+  get_info(2).set_is_up(false);
+  EXPECT_FALSE(poll_job());
+  EXPECT_EQ(poll_job(options.repair_delay / 4).value().repair().fragments(), 0b11);
+}
+
+TEST_F(JobSchedulerTest, BudgetPacesOnlyTheChunksThatLackOneFragment) {
+  constexpr uint64_t kFragmentSize = 1000 * kBlockSize;
+  constexpr int kChunkCount = 6;
+  options.cluster_repair_bytes_per_second = kFragmentSize;
+  for (int index = 0; index < kChunkCount; ++index) {
+    add_run(1, 8000, /*missing=*/index == 0 ? 0 : 0b1, /*range_index=*/index);
+  }
+  // The shard has half of the stored bytes, so each fragment costs 2 s, and the burst is 1 s.
+  for (auto& [id, node] : nodes) {
+    node.info.mutable_space()->set_used_bytes(2 * kChunkCount * 11 * kFragmentSize / nodes.size());
+  }
+  EXPECT_TRUE(poll_job());
+  EXPECT_FALSE(poll_job(800ms));
+  EXPECT_TRUE(poll_job(300ms));
+  EXPECT_FALSE(poll_job(500ms));
+
+  add_run(1, 8000, /*missing=*/0b11, /*range_index=*/kChunkCount);
+  EXPECT_EQ(poll_job(1s).value().repair().fragments(), 0b11);
+  EXPECT_FALSE(poll_job(1s));
+}
+
 TEST_F(JobSchedulerTest, MaintenanceDefersRepairOfItsNodesOnly) {
   add_run(1);
   nodes[get_node(13)].info.set_is_up(true);

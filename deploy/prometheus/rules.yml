@@ -123,3 +123,10 @@ groups:
         annotations:
           summary: "{{ $labels.node }} keeps refusing API tokens."
           runbook: docs/runbooks.md#calderaunauthorizedrequests
+      - alert: CalderaBackupLate
+        expr: max without (instance) (max_over_time(caldera_late_backups[5m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The off-site backups of {{ $value }} volumes are late."
+          runbook: docs/runbooks.md#calderabackuplate

@@ -97,3 +97,17 @@ tests:
             exp_annotations:
               summary: 10% of the space is writable after host failures.
               runbook: docs/runbooks.md#calderaspacelow
+
+  - name: a late backup alerts, although some scrapes lack the metric
+    interval: 1m
+    input_series:
+      - {series: 'caldera_late_backups{job="caldera"}', values: 0+0x9 2+0x9 stale 2+0x10}
+    alert_rule_test:
+      - {alertname: CalderaBackupLate, eval_time: 20m}
+      - alertname: CalderaBackupLate
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: caldera, severity: warning}
+            exp_annotations:
+              summary: The off-site backups of 2 volumes are late.
+              runbook: docs/runbooks.md#calderabackuplate

@@ -50,6 +50,10 @@ inline std::string get_page_key(const management::SnapshotInfo& snapshot) {
   return management::format_snapshot_name({snapshot.volume, snapshot.name});
 }
 
+inline std::string get_page_key(const management::VolumeBackupInfo& info) {
+  return info.volume + "@" + info.schedule;
+}
+
 inline std::string get_page_key(const management::NodeCredential& credential) {
   return credential.node.name;
 }

@@ -18,6 +18,7 @@ Handler assess_stop, start_maintenance, end_maintenance;
 Handler get_rebalance, start_rebalance, cancel_rebalance;
 Handler list_metadata_nodes, list_metadata_groups, move_metadata_replicas, rebalance_metadata;
 Handler add_shards, list_schedules, set_schedule, delete_schedule, delete_snapshot_of_all_volumes;
+Handler list_backups;
 Handler list_volume_groups, set_volume_group, delete_volume_group;
 Handler list_volumes, get_volume, create_volume, delete_volume, resize_volume, rename_volume;
 Handler set_volume_limits, flatten_volume, attach_volume, move_volume, detach_volume;

@@ -75,6 +75,26 @@ void add_cluster_metrics(MetricWriter& writer, const ClusterStatus& status) {
   add_gauge(writer, "tail_entries", "Map entries that await destaging.", status.tail_entry_count);
 }
 
+void add_backup_metrics(MetricWriter& writer,
+                        const std::vector<management::VolumeBackupInfo>& volumes,
+                        bool lists_volumes) {
+  const management::BackupSummary summary = management::summarize_backups(volumes);
+  add_gauge(writer, "pending_backups", "Volumes with a snapshot that awaits its off-site backup.",
+            summary.pending_count);
+  add_gauge(writer, "late_backups", "Volumes whose off-site backup is late.", summary.late_count);
+  add_gauge(writer, "failing_backups", "Volumes whose last attempt at an off-site backup failed.",
+            summary.failed_count);
+  for (const management::VolumeBackupInfo& info : volumes) {
+    if (lists_volumes && info.last_snapshot_time) {
+      add_gauge(
+          writer, "last_backup_timestamp_seconds",
+          "Creation of the snapshot of a volume's last off-site backup.",
+          info.last_snapshot_time->time_since_epoch() / 1s,
+          format_label("volume", info.volume) + "," + format_label("schedule", info.schedule));
+    }
+  }
+}
+
 void add_node_metrics(MetricWriter& writer, const NodeInfo& node, const std::string& labels) {
   add_gauge(writer, "node_up", "Whether the cluster considers the node up.", node.is_up, labels);
   if (node.release) {
@@ -163,6 +183,9 @@ Task<Result<std::string>> collect_metrics(management::Context context,
   const ClusterStatus status = co_await management::get_status(context);
   MetricWriter writer;
   add_cluster_metrics(writer, status);
+  if (status.backups) {
+    add_backup_metrics(writer, *status.backups, is_selected(NodeRole::kWorker));
+  }
   const bool is_membership_current = !status.nodes.empty();
   std::vector<NodeInfo> nodes = status.nodes;
   if (context.last_nodes != nullptr && is_membership_current) {

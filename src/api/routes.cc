@@ -47,6 +47,10 @@ constexpr Parameter kKeepCount{"keep_count", kInteger, false, "For each volume: 
 constexpr Parameter kPeriod{"interval_seconds", kInteger, false, "By default 86400"};
 constexpr Parameter kOffset{"offset_seconds", kInteger, false, "After midnight UTC on Monday"};
 constexpr Parameter kPrefix{"volume_prefix", kString, false, "Selects volumes by their names"};
+constexpr Parameter kRepository{"repository", kString, false, "s3://BUCKET/PREFIX, or empty"};
+constexpr Parameter kBackupCount{"backup_keep_count", kInteger, false, "1 to 1024 for each volume"};
+constexpr Parameter kBackupRate{"backup_bytes_per_second", kInteger, false, "0 is unlimited"};
+constexpr Parameter kBackupVolume{"volume", kString, false, "Lists only this volume"};
 constexpr Parameter kTimeout{"timeout_seconds", kInteger, false, "Up to 86400, default 30"};
 constexpr Parameter kOtherNodes{"other_nodes", kStringList, false, "Further nodes, all or none"};
 constexpr Parameter kAddresses{"addresses", kStringList, true, "As the status names them"};
@@ -228,10 +232,13 @@ const std::vector<Route> kRoutes = add_id_parameters({
      handlers::list_schedules},
     {"PUT", "/v1/schedules/{schedule}", "set_schedule",
      "Create a schedule, or change the given settings",
-     {kKeepCount, kPeriod, kOffset, kPrefix}, "",
+     {kKeepCount, kPeriod, kOffset, kPrefix, kRepository, kBackupCount, kBackupRate}, "",
      handlers::set_schedule},
     {"DELETE", "/v1/schedules/{schedule}", "delete_schedule",
      "Delete a schedule, and keep its snapshots", {}, "", handlers::delete_schedule},
+    {"GET", "/v1/backups", "list_backups",
+     "List each volume's last scheduled backup", {kBackupVolume, kLimit, kAfter, kSearch},
+     "VolumeBackupPage", handlers::list_backups},
 
     {"GET", "/v1/volume-groups", "list_volume_groups",
      "List volume groups", {kLimit, kAfter, kSearch}, "VolumeGroupPage",

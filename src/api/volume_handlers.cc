@@ -136,7 +136,12 @@ Task<Result<Json>> list_schedules(Context context, const Json& arguments) {
 
 Task<Result<Json>> set_schedule(Context context, const Json& arguments) {
   management::ScheduleChange schedule{.name = get_text(arguments, "schedule"),
-                                      .volume_prefix = find_text(arguments, "volume_prefix")};
+                                      .volume_prefix = find_text(arguments, "volume_prefix"),
+                                      .repository = find_text(arguments, "repository")};
+  CO_RETURN_IF_ERROR(
+      read_optional_integer(arguments, "backup_keep_count", schedule.backup_keep_count));
+  CO_RETURN_IF_ERROR(read_optional_integer(arguments, "backup_bytes_per_second",
+                                           schedule.backup_bytes_per_second));
   CO_RETURN_IF_ERROR(read_optional_integer(arguments, "keep_count", schedule.keep_count));
   CO_RETURN_IF_ERROR(
       read_optional_integer(arguments, "interval_seconds", schedule.interval_seconds));
@@ -146,6 +151,11 @@ Task<Result<Json>> set_schedule(Context context, const Json& arguments) {
 
 Task<Result<Json>> delete_schedule(Context context, const Json& arguments) {
   return run_without_content(management::delete_schedule(context, get_text(arguments, "schedule")));
+}
+
+Task<Result<Json>> list_backups(Context context, const Json& arguments) {
+  return load_page(management::list_volume_backups(context, find_text(arguments, "volume")),
+                   management::make_volume_backup_json, arguments);
 }
 
 Task<Result<Json>> list_volume_groups(Context context, const Json& arguments) {

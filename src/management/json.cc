@@ -152,7 +152,21 @@ Json make_schedule_json(const ScheduleInfo& schedule) {
           {"next_run_at", format_time(schedule.next_run_time)},
           {"last_run_at", to_json_or_null(schedule.last_run_time.transform(format_time))},
           {"skipped_volume_count", schedule.skipped_volume_count},
-          {"running", schedule.is_running}};
+          {"running", schedule.is_running},
+          {"repository", schedule.repository.empty() ? Json() : Json(schedule.repository)},
+          {"backup_keep_count", schedule.backup_keep_count},
+          {"backup_bytes_per_second", schedule.backup_bytes_per_second}};
+}
+
+Json make_volume_backup_json(const VolumeBackupInfo& info) {
+  return {{"volume", info.volume},
+          {"schedule", info.schedule},
+          {"last_snapshot", to_json_or_null(info.last_snapshot)},
+          {"last_snapshot_at", to_json_or_null(info.last_snapshot_time.transform(format_time))},
+          {"pending_count", info.pending_count},
+          {"running", info.is_running},
+          {"late", info.is_late},
+          {"error", to_json_or_null(info.error)}};
 }
 
 Json make_snapshot_json(const SnapshotInfo& snapshot) {
@@ -164,6 +178,14 @@ Json make_snapshot_json(const SnapshotInfo& snapshot) {
           {"gateway", to_json_or_null(snapshot.gateway)},
           {"attachment_id", make_attachment_id_json(snapshot.attachment)},
           {"clients", make_clients_json(snapshot.clients)}};
+}
+
+Json make_backup_summary_json(const BackupSummary& summary) {
+  return {{"volume_count", summary.volume_count},
+          {"pending_count", summary.pending_count},
+          {"late_count", summary.late_count},
+          {"failed_count", summary.failed_count},
+          {"oldest_snapshot_at", to_json_or_null(summary.oldest_time.transform(format_time))}};
 }
 
 Json make_status_json(const ClusterStatus& status) {
@@ -186,6 +208,8 @@ Json make_status_json(const ClusterStatus& status) {
           {"tolerated_data_failure_count", status.tolerated_data_failure_count},
           {"tolerated_write_failure_count", status.tolerated_write_failure_count},
           {"tolerated_metadata_failure_count", status.tolerated_metadata_failure_count},
+          {"backups",
+           status.backups ? make_backup_summary_json(summarize_backups(*status.backups)) : Json()},
           {"problems", status.problems},
           {"warnings", status.warnings}};
 }

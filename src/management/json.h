@@ -41,6 +41,8 @@ Json make_node_json(const NodeInfo& node);
 Json make_rebalance_json(const RebalanceStatus& status);
 Json make_recovery_json(const RecoveryPlan& plan, bool is_executed);
 Json make_schedule_json(const ScheduleInfo& schedule);
+Json make_volume_backup_json(const VolumeBackupInfo& info);
+Json make_backup_summary_json(const BackupSummary& summary);
 Json make_snapshot_json(const SnapshotInfo& snapshot);
 Json make_status_json(const ClusterStatus& status);
 Json make_stop_assessment_json(const StopAssessment& assessment);

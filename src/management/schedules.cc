@@ -2,6 +2,7 @@
 
 #include "management/names.h"
 #include "management/requests.h"
+#include "protocol/s3_address.h"
 #include "protocol/snapshot_set_methods.h"
 
 namespace caldera::management {
@@ -10,6 +11,8 @@ namespace {
 constexpr uint32_t kSecondsPerDay = 86'400;
 constexpr uint32_t kMaxIntervalSeconds = 366 * kSecondsPerDay;
 constexpr uint32_t kFirstMonday = 4 * kSecondsPerDay;  // The Unix epoch was on a Thursday.
+constexpr uint64_t kMinBackupRate = 64 * kKiB;
+constexpr uint64_t kMaxBackupRate = kTiB;
 constexpr size_t kMaxScheduleNameLength =
     kMaxNameLength - std::string_view("-YYYYMMDDTHHMMSSZ").size();
 
@@ -39,7 +42,8 @@ Status validate_schedule(const Schedule& schedule) {
 ScheduleInfo make_schedule_info(const proto::SnapshotSchedule& message) {
   const proto::SnapshotSchedule::Settings& settings = message.settings();
   return {{settings.name(), settings.interval_seconds(), settings.offset_seconds() - kFirstMonday,
-           settings.keep_count(), settings.volume_prefix()},
+           settings.keep_count(), settings.volume_prefix(), settings.backup().repository(),
+           settings.backup().keep_count(), settings.backup().bytes_per_second()},
           WallTime(message.next_time() * 1s),
           message.last_run().run() == 0 ? std::nullopt
                                         : std::optional(WallTime(message.last_run_time() * 1s)),
@@ -54,7 +58,44 @@ proto::SnapshotSchedule::Settings make_settings(const Schedule& schedule) {
   settings.set_offset_seconds(kFirstMonday + schedule.offset_seconds);
   settings.set_keep_count(schedule.keep_count);
   settings.set_volume_prefix(schedule.volume_prefix);
+  if (!schedule.repository.empty()) {
+    settings.mutable_backup()->set_repository(schedule.repository);
+    settings.mutable_backup()->set_keep_count(schedule.backup_keep_count);
+    settings.mutable_backup()->set_bytes_per_second(schedule.backup_bytes_per_second);
+  }
   return settings;
+}
+
+Status apply_backup_settings(const ScheduleChange& change, std::span<const ScheduleInfo> schedules,
+                             Schedule& schedule) {
+  schedule.repository = change.repository.value_or(schedule.repository);
+  if (schedule.repository.empty()) {
+    if (change.backup_keep_count || change.backup_bytes_per_second) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "schedule '{}' has backup settings, but no repository (--repository)",
+                        schedule.name);
+    }
+    return {};
+  }
+  ASSIGN_OR_RETURN(const S3Address address, parse_repository_address(schedule.repository));
+  schedule.repository = format_s3_address(address);
+  // Each would expire the backups of the other.
+  for (const ScheduleInfo& other : schedules) {
+    if (other.name != schedule.name && other.repository == schedule.repository) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "schedule '{}' already uses the repository {}: use another prefix",
+                        other.name, other.repository);
+    }
+  }
+  schedule.backup_keep_count = change.backup_keep_count.value_or(schedule.backup_keep_count);
+  RETURN_IF_ERROR(validate_range("the number of backups to keep (--keep-backups)",
+                                 schedule.backup_keep_count, 1, kMaxKeepCount));
+  schedule.backup_bytes_per_second =
+      change.backup_bytes_per_second.value_or(schedule.backup_bytes_per_second);
+  return schedule.backup_bytes_per_second == 0
+             ? Status()
+             : validate_range("the backup bandwidth in bytes per second",
+                              schedule.backup_bytes_per_second, kMinBackupRate, kMaxBackupRate);
 }
 
 // Fails with kConflict if the schedule changes between the read and the write.
@@ -73,6 +114,11 @@ Task<Status> attempt_change(Context context, const ScheduleChange& change) {
   schedule.keep_count = change.keep_count.value_or(schedule.keep_count);
   schedule.volume_prefix = change.volume_prefix.value_or(schedule.volume_prefix);
   CO_RETURN_IF_ERROR(validate_schedule(schedule));
+  CO_RETURN_IF_ERROR(apply_backup_settings(change, schedules, schedule));
+  if (!schedule.repository.empty()) {
+    CO_RETURN_IF_ERROR(
+        co_await require_active_format(context, kFormatVersion4, "a schedule with a repository"));
+  }
   proto::SnapshotSchedule::Settings request = make_settings(schedule);
   if (previous != schedules.end() && context.cluster.get_format_version() >= kFormatVersion2) {
     *request.mutable_expected() = make_settings(*previous);

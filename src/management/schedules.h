@@ -20,6 +20,11 @@ struct Schedule {
   uint32_t offset_seconds = 0;
   uint32_t keep_count = 0;    // For each volume. A snapshot that is attached expires later.
   std::string volume_prefix;  // Selects the volumes whose names start with it.
+
+  // If it is not empty, the workers back up each snapshot to this s3://BUCKET/PREFIX.
+  std::string repository;
+  uint32_t backup_keep_count = 0;        // For each volume.
+  uint64_t backup_bytes_per_second = 0;  // Of all workers, after compression. 0 is unlimited.
 };
 
 struct ScheduleInfo : Schedule {
@@ -36,6 +41,9 @@ struct ScheduleChange {
   std::optional<uint32_t> offset_seconds;
   std::optional<uint32_t> keep_count;  // Required for a new schedule.
   std::optional<std::string> volume_prefix;
+  std::optional<std::string> repository;      // Empty ends the backups.
+  std::optional<uint32_t> backup_keep_count;  // Required for a schedule's first repository.
+  std::optional<uint64_t> backup_bytes_per_second;
 };
 
 // Creates a schedule, or changes the one with that name. The snapshots that it has taken then count

@@ -80,7 +80,7 @@ Task<std::vector<std::string>> diagnose_after_delay(Context context) {
   co_return co_await diagnose_metadata_groups(context);
 }
 
-Task<> warn_of_skipped_snapshots(Context context, ClusterStatus& status) {
+Task<> assess_schedules(Context context, ClusterStatus& status) {
   const auto list =
       co_await query_group(context, ShardId(), context.cluster.get_cluster_group().get_replicas(),
                            methods::kListSchedules, {});
@@ -92,6 +92,13 @@ Task<> warn_of_skipped_snapshots(Context context, ClusterStatus& status) {
                       "because its name was in use or a shard was unavailable. "
                       "Take them with 'caldera snapshot create'.",
                       schedule.settings().name(), schedule.last_run().skipped_count()));
+    }
+  }
+  if (list && status.is_metadata_available) {
+    context.deadline = std::min(context.deadline, get_time() + context.query_timeout);
+    if (Result<BackupReport> report = co_await load_backup_report(context, *list)) {
+      status.backups = std::move(report->volumes);
+      std::ranges::move(report->warnings, std::back_inserter(status.warnings));
     }
   }
 }
@@ -165,7 +172,7 @@ Task<ClusterStatus> get_status(Context context) {
   }
   reports->metadata_problems = std::move(problems);
   ClusterStatus status = assess_health(*reports);
-  co_await warn_of_skipped_snapshots(context, status);
+  co_await assess_schedules(context, status);
   co_await assess_missing_parents(context, *reports, status);
   co_await assess_witness_links(context, *reports, status);
   status.format_version = reports->membership.format_version();

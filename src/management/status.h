@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "management/backups.h"
 #include "management/context.h"
 #include "management/nodes.h"
 
@@ -52,6 +53,7 @@ struct ClusterStatus {
   uint32_t tolerated_metadata_failure_count = 0;
 
   std::vector<NodeInfo> nodes;
+  std::optional<std::vector<VolumeBackupInfo>> backups;  // Absent if they are unknown.
 };
 
 // Returns the distinct releases that the nodes of `status` have reported.

@@ -6,6 +6,7 @@
 #include "metadata/shard/queries.h"
 #include "metadata/shard/shard.h"
 #include "metadata/shard/usage_queries.h"
+#include "protocol/backup_job_methods.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/confirmation_message.h"
 #include "protocol/history_methods.h"
@@ -316,6 +317,8 @@ void ShardServer::register_management_methods() {
                  return shard.get_replica().propose(commands::kDeleteSnapshotSet, request);
                });
   route_query(methods::kFindSnapshotSet, queries::find_snapshot_set);
+  route_query(methods::kListBackupStates, queries::list_backup_states);
+  route_command(methods::kRecordBackup, commands::kRecordBackup);
   route_query(methods::kGetSnapshots, queries::get_snapshots);
   route_query(methods::kListSnapshots, queries::list_snapshots);
   route_command(methods::kPinSnapshots, commands::kPinSnapshots);

@@ -1,1 +1,1 @@
-add_caldera_module(worker caldera_blockmap)
+add_caldera_module(worker caldera_backup caldera_blockmap)

@@ -49,6 +49,9 @@ class Worker final : public JobExecutor {
 
   Task<> run() {
     tasks_.spawn(send_heartbeats());
+    if (options_.backup) {
+      tasks_.spawn(run_backup_jobs(io_, *options_.backup));
+    }
     for (std::set<ShardId> shards;;) {
       for (const ShardId shard : cluster_.get_shards()) {
         if (shards.insert(shard).second) {

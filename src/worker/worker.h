@@ -1,11 +1,13 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
 #include "runtime/runtime.h"
 #include "runtime/task.h"
+#include "worker/backup_runner.h"
 #include "worker/compaction_options.h"
 
 namespace caldera {
@@ -22,6 +24,7 @@ struct WorkerOptions {
   uint64_t repair_bytes_per_second = 256 * kMiB;
   Duration heartbeat_interval = 1s;
   CompactionOptions compaction;
+  std::optional<BackupAccess> backup;  // Without it, the worker takes no backup job.
 };
 
 // Runs the jobs of all shards on the current event loop, until it is cancelled. It returns only

@@ -57,6 +57,15 @@ void print_summary(const ClusterStatus& status) {
   if (status.is_metadata_available) {
     rows.push_back({"To repair:", fmt::format("{} chunks", status.degraded_chunk_count)});
   }
+  if (status.backups && !status.backups->empty()) {
+    const management::BackupSummary summary = management::summarize_backups(*status.backups);
+    rows.push_back(
+        {"Backups:",
+         fmt::format("{} of {} volumes up to date, {} late; oldest last backup: {}",
+                     summary.volume_count - summary.pending_count, summary.volume_count,
+                     summary.late_count,
+                     summary.oldest_time.transform(management::format_time).value_or("none"))});
+  }
   print_table(rows);
   if (status.is_metadata_available) {
     print_section(

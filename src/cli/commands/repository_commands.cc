@@ -7,10 +7,12 @@
 #include "backup/s3_store.h"
 #include "backup/thread_pool.h"
 #include "backup/volume_history.h"
+#include "cli/cluster_operation.h"
 #include "cli/commands/reports.h"
 #include "cli/config/s3_config.h"
 #include "cli/size.h"
 #include "cli/transfer.h"
+#include "management/backups.h"
 #include "management/object_ids.h"
 #include "management/targets.h"
 
@@ -251,6 +253,27 @@ Task<Status> expire_backups(Repository& repository, const GlobalOptions& options
   co_return print_backups(options, "DELETED BACKUP", std::move(expired));
 }
 
+TableRow make_status_row(const management::VolumeBackupInfo& info) {
+  const char* const state =
+      info.is_running ? "running" : (info.pending_count > 0 ? "waiting" : "ok");
+  return {info.volume,
+          info.schedule,
+          info.last_snapshot.value_or("-"),
+          info.last_snapshot_time.transform(management::format_time).value_or("-"),
+          std::to_string(info.pending_count),
+          fmt::format("{}{}{}", info.is_late ? "late, " : "",
+                      info.is_late && info.pending_count == 0 ? "no snapshot" : state,
+                      info.error ? " after a failure: " + *info.error : "")};
+}
+
+Status run_status(const GlobalOptions& options, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const auto volumes,
+                   run_operation(options, management::list_volume_backups, arguments.volume));
+  print_list(options, volumes, {"VOLUME", "SCHEDULE", "LAST BACKUP", "CREATED", "PENDING", "STATE"},
+             make_status_row, management::make_volume_backup_json);
+  return {};
+}
+
 Status run_list(const GlobalOptions& options, const Arguments& arguments) {
   ASSIGN_OR_RETURN(const auto location,
                    locate_repository(options, arguments, Selection::kRepository));
@@ -310,6 +333,8 @@ Status restore_repository_backup(const GlobalOptions& options,
 
 void add_repository_commands(Command& group) {
   Arguments& arguments = group.make_arguments<Arguments>();
+  group.add_command("status", "Show each volume's last scheduled backup", run_status, arguments)
+      .add_optional_text("VOLUME", arguments.volume, "Only this volume");
   add_s3_config_option(
       group.add_command("list", "List the backups in a repository", run_list, arguments)
           .add_text("REPOSITORY", arguments.path, "s3://BUCKET/PREFIX")

@@ -3,10 +3,13 @@
 #include <ctime>
 
 #include "api/audit_log.h"
+#include "backup/s3_store.h"
+#include "backup/thread_pool.h"
 #include "base/format_version.h"
 #include "cli/api_server.h"
 #include "cli/commands/commands.h"
 #include "cli/config/node_config.h"
+#include "cli/config/s3_config.h"
 #include "cli/credential_directory.h"
 #include "cli/machine_keys.h"
 #include "cli/metadata_address_file.h"
@@ -130,10 +133,17 @@ Status serve_gateway(const GatewayConfig& config) {
 
 Status serve_worker(const WorkerConfig& config) {
   ASSIGN_OR_RETURN(const rpc::TlsLoop tls, create_loop(config.node));
+  WorkerOptions options = config.options;
+  if (config.s3_config_path) {
+    ASSIGN_OR_RETURN(const S3Config s3, load_s3_config(config.s3_config_path, KeyUse::kRequired));
+    options.backup = {std::bind_front(backup::make_s3_store, s3.options),
+                      [&] { return std::make_unique<backup::ThreadPool>(*tls.loop); },
+                      s3.encryption_key};
+  }
   rpc::Server counter_server(tls.get_runtime(), {.requires_revocations = true});
   RETURN_IF_ERROR(counter_server.listen(config.node.listen_address));
   return tls.loop->run(
-      serve_until_signal(*tls.loop, run_worker(tls.get_runtime(), config.options)));
+      serve_until_signal(*tls.loop, run_worker(tls.get_runtime(), std::move(options))));
 }
 
 template <Role kRole, auto read_config, auto serve>
@@ -171,7 +181,7 @@ void add_run_commands(Command& program) {
                     run_node<Role::kMetadata, read_metadata_config, serve_metadata>);
   group.add_command("gateway", "Serve volumes over NBD",
                     run_node<Role::kGateway, read_gateway_config, serve_gateway>);
-  group.add_command("worker", "Compact and repair",
+  group.add_command("worker", "Compact, repair and back up",
                     run_node<Role::kWorker, read_worker_config, serve_worker>);
 }
 

@@ -2,6 +2,7 @@
 #include "cli/commands/commands.h"
 #include "cli/commands/reports.h"
 #include "cli/duration.h"
+#include "cli/size.h"
 #include "management/schedules.h"
 
 namespace caldera::cli {
@@ -15,8 +16,21 @@ struct Arguments {
   std::optional<std::string> offset;
   std::optional<std::string> volume_prefix;
   uint32_t keep_count = 0;
+  std::optional<std::string> repository;
+  std::optional<uint32_t> backup_keep_count;
+  std::optional<uint64_t> backup_bytes_per_second;
   bool is_confirmed = false;
 };
+
+std::string describe_backups(const ScheduleInfo& schedule) {
+  if (schedule.repository.empty()) {
+    return "-";
+  }
+  return fmt::format("{} in {}{}", schedule.backup_keep_count, schedule.repository,
+                     schedule.backup_bytes_per_second == 0
+                         ? ""
+                         : fmt::format(" at {}/s", format_size(schedule.backup_bytes_per_second)));
+}
 
 TableRow make_schedule_row(const ScheduleInfo& schedule) {
   return {schedule.name,
@@ -29,12 +43,16 @@ TableRow make_schedule_row(const ScheduleInfo& schedule) {
               (schedule.skipped_volume_count == 0
                    ? ""
                    : fmt::format(" (skipped {} volumes)", schedule.skipped_volume_count)),
-          management::format_time(schedule.next_run_time)};
+          management::format_time(schedule.next_run_time),
+          describe_backups(schedule)};
 }
 
 Status run_set(const GlobalOptions& options, const Arguments& arguments) {
   management::ScheduleChange schedule{.name = arguments.name,
-                                      .volume_prefix = arguments.volume_prefix};
+                                      .volume_prefix = arguments.volume_prefix,
+                                      .repository = arguments.repository,
+                                      .backup_keep_count = arguments.backup_keep_count,
+                                      .backup_bytes_per_second = arguments.backup_bytes_per_second};
   if (arguments.keep_count != 0) {
     schedule.keep_count = arguments.keep_count;
   }
@@ -52,7 +70,7 @@ Status run_set(const GlobalOptions& options, const Arguments& arguments) {
 Status run_list(const GlobalOptions& options) {
   ASSIGN_OR_RETURN(const auto schedules, run_operation(options, management::list_schedules));
   print_list(options, schedules,
-             {"NAME", "EVERY", "OFFSET", "KEEP", "VOLUMES", "LAST RUN", "NEXT RUN"},
+             {"NAME", "EVERY", "OFFSET", "KEEP", "VOLUMES", "LAST RUN", "NEXT RUN", "BACKUPS"},
              make_schedule_row, management::make_schedule_json);
   return {};
 }
@@ -78,7 +96,13 @@ void add_schedule_commands(Command& program) {
       .add_optional_text("--offset", arguments.offset,
                          "The time after midnight UTC on Monday, such as 2h30m (default: 0s)")
       .add_optional_text("--prefix", arguments.volume_prefix,
-                         "Only volumes whose names start with this (default: all)");
+                         "Only volumes whose names start with this (default: all)")
+      .add_optional_text("--repository", arguments.repository,
+                         "Back up each snapshot to this s3://BUCKET/PREFIX, or nowhere if empty")
+      .add_optional_count("--keep-backups", arguments.backup_keep_count,
+                          "How many backups each volume keeps there", 1, management::kMaxKeepCount)
+      .add_optional_size("--backup-bandwidth", arguments.backup_bytes_per_second,
+                         "The bytes that all workers upload in a second (default: 0, unlimited)");
   group.add_command("list", "List the schedules", run_list);
   group.add_command("delete", "Delete a schedule, and keep its snapshots", run_delete, arguments)
       .add_text("NAME", arguments.name, "The schedule")

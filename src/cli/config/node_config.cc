@@ -231,6 +231,9 @@ WorkerConfig read_worker_config(TomlReader& reader) {
   }
   read_optional_size(reader, "repair_bytes_per_second", kMiB,
                      config.options.repair_bytes_per_second);
+  if (reader.contains("s3_config")) {
+    config.s3_config_path = reader.get_file_path("s3_config");
+  }
   return config;
 }
 

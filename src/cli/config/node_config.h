@@ -67,6 +67,7 @@ struct GatewayConfig {
 struct WorkerConfig {
   NodeConfig node;
   WorkerOptions options;
+  std::optional<std::string> s3_config_path;
 };
 
 // For load_toml_file().

@@ -19,6 +19,7 @@
 #include "metadata/cluster/trash.h"
 #include "metadata/recovery/recovery_methods.h"
 #include "protocol/api_token_methods.h"
+#include "protocol/backup_job_methods.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/cluster_methods.h"
 #include "protocol/idempotency_methods.h"
@@ -198,6 +199,8 @@ ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
   add_handler(methods::kRemoveNodesWithSources, &ClusterService::remove_nodes<true>);
   add_handler(methods::kSetSchedule, &ClusterService::set_schedule);
   add_handler(methods::kListSchedules, &ClusterService::list_schedules);
+  add_handler(methods::kPollBackups, &ClusterService::poll_backups);
+  add_handler(methods::kGetBackupActivity, &ClusterService::get_backup_activity);
   add_handler(methods::kListVolumeGroups, &ClusterService::list_volume_groups);
   add_handler(methods::kFindVolumes, &ClusterService::find_volumes);
   add_handler(methods::kChangeVolumes, &ClusterService::change_volumes);
@@ -300,6 +303,8 @@ Task<> ClusterService::run_background_work() {
   while (!history_->check_current()) {
     co_await context_.machine.wait_for_change(get_time() + context_.options.liveness_interval);
   }
+  backups_.emplace(context_);
+  const ScopeExit reset_backups([this] { backups_.reset(); });
   TaskScope tasks;
   tasks.spawn(supervise_rebalances(context_));
   tasks.spawn(monitor_live_data(context_, live_bytes_));
@@ -665,6 +670,10 @@ Task<Result<proto::ApiTokenList>> ClusterService::list_api_tokens(
 
 Task<Result<proto::Empty>> ClusterService::set_schedule(proto::SnapshotSchedule::Settings request) {
   CO_ASSIGN_OR_RETURN(const ClusterTime time, co_await read_cluster_time(context_));
+  if (request.has_backup()) {
+    CO_RETURN_IF_ERROR(require_format_version(context_.get_state().format_version, kFormatVersion4,
+                                              "a schedule with a repository"));
+  }
   CO_ASSIGN_OR_RETURN(Command command, make_set_schedule_command(request, time));
   co_return co_await propose_command(std::move(command));
 }
@@ -676,6 +685,24 @@ Task<Result<proto::ScheduleList>> ClusterService::list_schedules(proto::Empty /*
     *list.add_schedules() = schedule;
   }
   co_return list;
+}
+
+Result<BackupCoordinator*> ClusterService::get_backup_coordinator() {
+  if (!backups_) {
+    return std::unexpected(context_.group.make_not_leader_error());
+  }
+  return &*backups_;
+}
+
+Task<Result<proto::PollBackupsResponse>> ClusterService::poll_backups(
+    proto::PollBackupsRequest request) {
+  CO_ASSIGN_OR_RETURN(BackupCoordinator* const coordinator, get_backup_coordinator());
+  co_return coordinator->answer_poll(request);
+}
+
+Task<Result<proto::BackupActivity>> ClusterService::get_backup_activity(proto::Empty /*request*/) {
+  CO_ASSIGN_OR_RETURN(const BackupCoordinator* const coordinator, get_backup_coordinator());
+  co_return coordinator->get_activity();
 }
 
 Task<Result<proto::VolumeGroupList>> ClusterService::list_volume_groups(

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "metadata/cluster/backup_coordinator.h"
 #include "metadata/cluster/cluster_context.h"
 #include "metadata/cluster/cluster_history.h"
 #include "metadata/cluster/membership_monitor.h"
@@ -77,6 +78,9 @@ class ClusterService {
   Task<Result<proto::IdempotencyRecord>> record_attempt(proto::RecordAttemptRequest request);
   Task<Result<proto::Empty>> set_schedule(proto::SnapshotSchedule::Settings request);
   Task<Result<proto::ScheduleList>> list_schedules(proto::Empty request);
+  Task<Result<proto::PollBackupsResponse>> poll_backups(proto::PollBackupsRequest request);
+  Task<Result<proto::BackupActivity>> get_backup_activity(proto::Empty request);
+  Result<BackupCoordinator*> get_backup_coordinator();
   Task<Result<proto::VolumeGroupList>> list_volume_groups(proto::FindVolumesRequest request);
   Task<Result<proto::FindVolumesResponse>> find_volumes(proto::FindVolumesRequest request);
   Task<Result<proto::Empty>> change_volumes(proto::ChangeVolumesRequest request);
@@ -85,6 +89,7 @@ class ClusterService {
   uint32_t initial_shard_count_;
   std::optional<MembershipMonitor> monitor_;  // Present while lead_term() serves.
   std::optional<ClusterHistory> history_;     // Likewise.
+  std::optional<BackupCoordinator> backups_;  // Present during run_background_work().
   uint64_t monitor_term_ = 0;
   uint64_t synchronized_change_count_ = 0;  // Of the membership that `monitor_` reflects.
   size_t synchronized_node_count_ = 0;      // Of its changed nodes.

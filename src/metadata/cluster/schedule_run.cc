@@ -93,6 +93,7 @@ class RunAttempt {
     proto::DeleteSnapshotSetRequest deletion;
     *deletion.mutable_expired()->mutable_run() = schedule_.last_run();
     deletion.mutable_expired()->set_keep_count(schedule_.settings().keep_count());
+    deletion.mutable_expired()->set_awaits_backups(schedule_.settings().has_backup());
     do {
       CO_ASSIGN_OR_RETURN(const auto page, co_await context_.cluster.call_shard(
                                                shard, methods::kDeleteSnapshotSet, deletion));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/request_id.h"
+#include "protocol/s3_address.h"
 
 namespace caldera {
 namespace {
@@ -27,6 +28,9 @@ Status validate_schedule(const proto::SnapshotSchedule::Settings& settings) {
                       "interval_seconds={} keep_count={}",
                       settings.name().size(), settings.volume_prefix().size(),
                       settings.interval_seconds(), settings.keep_count());
+  }
+  if (settings.has_backup()) {
+    RETURN_IF_ERROR(parse_repository_address(settings.backup().repository()));
   }
   return {};
 }

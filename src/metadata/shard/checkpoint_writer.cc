@@ -120,6 +120,7 @@ void write_snapshot(const SnapshotState& snapshot,
   element.set_created_at_ms(snapshot.created_at_ms);
   element.set_attachment(snapshot.attachment.value);
   element.set_schedule(snapshot.schedule);
+  element.set_has_backup(snapshot.has_backup);
   element.set_request_index(snapshot.request_index);
   element.set_attach_index(snapshot.attach_index);
 }

@@ -7,6 +7,7 @@
 
 #include "metadata/recovery/recovery.pb.h"
 #include "metadata/shard/attach_order.h"
+#include "metadata/shard/backup_states.h"
 #include "metadata/shard/prepared_snapshots.h"
 #include "metadata/shard/shard_log.pb.h"
 #include "metadata/shard/shard_state.h"
@@ -192,6 +193,7 @@ inline constexpr Command kCreateSnapshotSet{40, create_snapshot_set};
 inline constexpr Command kDeleteSnapshotSet{41, delete_snapshot_set};
 inline constexpr Command kPrepareSnapshots{42, prepare_snapshots, kFormatVersion2};
 inline constexpr Command kResolveSnapshots{43, resolve_snapshots, kFormatVersion2};
+inline constexpr Command kRecordBackup{44, record_backup, kFormatVersion4};
 inline constexpr Command kChangeHistory{50, change_history};
 inline constexpr Command kStartGeneration{51, start_generation, kFormatVersion2};
 inline constexpr Command kRestorePins{52, restore_pins, kFormatVersion2};
@@ -238,6 +240,7 @@ inline constexpr std::tuple kAllCommands{
     kPinSnapshots,
     kPrepareSnapshots,
     kProtectVolumes,
+    kRecordBackup,
     kRecordUsage,
     kReleaseLease,
     kReleaseSources,

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "metadata/shard/backup_states.h"
 #include "metadata/shard/commands.h"
 #include "metadata/shard/mutations.h"
 #include "metadata/shard/queries.h"
@@ -51,10 +52,15 @@ void select_snapshots(const ShardState& state, VolumeId id, const VolumeState& v
     return;
   }
   const auto& expired = request.expired();
+  const BackupPosition backups = expired.awaits_backups()
+                                     ? find_backup_position(volume, expired.run().schedule())
+                                     : BackupPosition();
   uint32_t newer_count = 0;
   for (const SnapshotState& snapshot : std::views::reverse(volume.snapshots)) {
     if (request.has_expired()
-            ? snapshot.schedule == expired.run().schedule() && ++newer_count > expired.keep_count()
+            ? snapshot.schedule == expired.run().schedule() &&
+                  ++newer_count > expired.keep_count() && &snapshot != backups.last &&
+                  &snapshot != backups.next
             : snapshot.name == request.name() &&
                   !is_after_request(snapshot.request_index, state.request_index)) {
       targets.push_back(to_proto(AttachmentTarget{id, snapshot.name}));

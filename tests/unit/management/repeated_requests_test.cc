@@ -314,7 +314,7 @@ TEST_F(RepeatedRequestsTest, ConcurrentCreationsOfScheduleKeepBothSettings) {
       set_schedule(make_context(), {.name = "s", .keep_count = 7, .volume_prefix = "db"}));
   ASSERT_THAT(get_client_process().run(run_all(std::move(changes))), is_success());
   EXPECT_THAT(static_cast<Schedule>(run(list_schedules)->at(0)),
-              testing::FieldsAre("s", 3600, 0, 7, "db"));
+              testing::FieldsAre("s", 3600, 0, 7, "db", "", 0, 0));
 }
 
 TEST_F(RepeatedRequestsTest, RetryDoesNotMistakeOneGroupForAnother) {

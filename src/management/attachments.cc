@@ -379,7 +379,13 @@ Task<Status> move_volumes(Context context, std::vector<std::string> names, std::
                            volume.name(), request.group());
     }
   }
-  co_return co_await apply_to_targets(context, targets, methods::kMoveAttachments, request);
+  Status status = co_await apply_to_targets(context, targets, methods::kMoveAttachments, request);
+  if (has_error(status, ErrorCode::kConflict) && is_default_group(request.group())) {
+    status.error().message =
+        fmt::format("a move to gateway '{}' needs a volume that a relay has opened: {}", gateway,
+                    status.error().message);
+  }
+  co_return status;
 }
 
 Task<Status> detach_volumes(Context context, std::vector<std::string> names) {

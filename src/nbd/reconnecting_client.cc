@@ -417,13 +417,15 @@ Task<> ReconnectingClient::find_replacement() {
       }
       if (candidate && candidate->get_route() && candidate->get_route()->holder != holder) {
         replace_connection(*std::move(candidate), "another gateway has taken over");
-      } else if (candidate && connection_.client->get_progress().reply_count == reply_count &&
-                 silence_ >= kReplacementTimeout.get_delay(silence_timeout_count_ + 1)) {
+        co_return;
+      }
+      if (candidate && connection_.client->get_progress().reply_count == reply_count &&
+          silence_ >= kReplacementTimeout.get_delay(silence_timeout_count_ + 1)) {
         record_silence_timeout();
         replace_connection(*std::move(candidate), fmt::format("no reply for {} s", silence_ / 1s));
-      } else {
-        co_await sleep_for(kProbeInterval);
+        co_return;
       }
+      co_await sleep_for(kProbeInterval);
     }
   }
 }

@@ -99,7 +99,7 @@ Result<nbd::ExportInfo> query_export(const std::string& uri,
 
 Result<std::string> link_volume_socket(const Relay& relay, const std::string& serial,
                                        bool is_read_only) {
-  const std::filesystem::path path = Relay{serial + (is_read_only ? "-ro" : "")}.get_socket_path();
+  std::string path = Relay{serial + (is_read_only ? "-ro" : "")}.get_socket_path();
   RETURN_IF_ERROR(validate_socket_path(path));
   std::error_code error;
   const Relay previous{std::filesystem::read_symlink(path, error).stem()};

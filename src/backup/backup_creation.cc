@@ -239,8 +239,7 @@ Task<Result<CreatedBackup>> attempt_backup(Repository& repository, SnapshotSourc
     }
     CO_RETURN_IF_ERROR(co_await confirm_history(repository, history));
   } else {
-    if (!options.keep_count &&
-        std::cmp_greater_equal(history.manifest.backups_size(), kMaxBackupCount)) {
+    if (std::cmp_greater_equal(history.manifest.backups_size(), kMaxBackupCount)) {
       co_return make_error(ErrorCode::kNoSpace, "volume '{}' has the limit of {} backups",
                            snapshot.volume_name(), kMaxBackupCount);
     }

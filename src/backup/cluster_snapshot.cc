@@ -59,13 +59,6 @@ class ClusterSnapshot final : public SnapshotSource {
       co_return false;
     }
     CO_ASSIGN_OR_RETURN(LoadedSnapshot loaded, std::move(found));
-    if (loaded.reference.map == snapshot_.reference.map &&
-        loaded.reference.version > snapshot_.reference.version) {
-      co_return std::unexpected(Error{ErrorCode::kConflict,
-                                      fmt::format("the later snapshot {}@{} already has a backup",
-                                                  base->volume_name(), base->snapshot_name()),
-                                      std::string(kSupersededDetail)});
-    }
     CO_RETURN_IF_ERROR(co_await load_view(loaded));
     base_ = std::move(loaded);
     co_return true;

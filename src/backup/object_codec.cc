@@ -22,7 +22,7 @@ constexpr size_t kNonceSize = 12;
 constexpr size_t kTagSize = 16;
 
 // See journal/backup-repository.md for the other levels.
-constexpr int kCompressionLevel = -1;
+constexpr int kCompressionLevel = -3;
 
 struct ObjectHeader {
   std::array<char, 8> magic = kMagic;

@@ -9,8 +9,6 @@
 
 namespace caldera::backup {
 
-inline constexpr std::string_view kSupersededDetail = "superseded";
-
 // The snapshot that a backup copies.
 class SnapshotSource {
  public:
@@ -20,8 +18,7 @@ class SnapshotSource {
   virtual const format::Backup& get_description() const = 0;
 
   // Makes compare_blocks() compare with the snapshot of `base` instead of zeros, and returns true,
-  // if that still exists. Null restores the zeros. Fails with kConflict and kSupersededDetail if it
-  // is the later one.
+  // if that still exists. Null restores the zeros.
   virtual Task<Result<bool>> select_base(const format::Backup* base) = 0;
 
   // See compare_views(). `blocks` are within one region.

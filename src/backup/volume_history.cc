@@ -120,10 +120,16 @@ format::Manifest make_next_manifest(const VolumeHistory& history) {
 }
 
 void expire_oldest_backups(format::Manifest& manifest, uint32_t keep_count) {
-  const int count =
-      static_cast<int>(subtract_saturating<uint64_t>(manifest.backups_size(), keep_count));
-  for (int index = 0; index < count; ++index) {
-    manifest.mutable_garbage()->MergeFrom(manifest.backups(index).superseded_objects());
+  const auto& backups = manifest.backups();
+  int count = 0;
+  for (auto oldest = backups.begin(); oldest != backups.end(); ++oldest, ++count) {
+    const auto successor_count = std::count_if(oldest + 1, backups.end(), [&](const auto& other) {
+      return other.created_at_ms() >= oldest->created_at_ms();
+    });
+    if (std::cmp_less(successor_count, keep_count)) {
+      break;
+    }
+    manifest.mutable_garbage()->MergeFrom(oldest->superseded_objects());
   }
   manifest.mutable_backups()->DeleteSubrange(0, count);
 }

@@ -28,8 +28,9 @@ Task<Result<format::Manifest>> load_backup_manifest(Repository& repository, form
 // Returns the successor of the last manifest: the same backups, and any undeleted garbage.
 format::Manifest make_next_manifest(const VolumeHistory& history);
 
-// Removes the oldest backups beyond `keep_count`, and adds the objects that only they use to the
-// garbage.
+// Removes backups from the start of the list, and adds the objects that only they use to the
+// garbage. It stops at the first that lacks `keep_count` successors whose snapshots are at least as
+// new, so neither a late backup of an old snapshot nor a wrong clock displaces a newer backup.
 void expire_oldest_backups(format::Manifest& manifest, uint32_t keep_count);
 
 // Appends `manifest` to `history`. Fails with kBusy if another writer came first or has continued,

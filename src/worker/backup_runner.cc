@@ -153,14 +153,11 @@ class BackupRunner {
     if (job.keep_count() != 0) {
       options.keep_count = job.keep_count();
     }
-    const auto created = co_await backup::create_backup(open->repository, *source, options);
-    // After a command has backed up a later snapshot, this one would block its successors.
-    if (created || created.error().detail != backup::kSupersededDetail) {
-      CO_RETURN_IF_ERROR(created);
-    }
-    if (created && !created->cleanup) {
+    CO_ASSIGN_OR_RETURN(const backup::CreatedBackup created,
+                        co_await backup::create_backup(open->repository, *source, options));
+    if (!created.cleanup) {
       log_warning("expired backup objects remain",
-                  {{"volume", job.volume()}, {"error", created->cleanup.error()}});
+                  {{"volume", job.volume()}, {"error", created.cleanup.error()}});
     }
     proto::RecordBackupRequest record;
     record.set_volume(job.volume());

@@ -43,8 +43,6 @@ def test_each_retained_backup_restores_in_a_new_cluster(bucket: Bucket) -> None:
             assert (report["copied_bytes"] > 12 * MIB) == (night == 0)
             expected[f"vm@{night}"] = bytes(model.contents)
             model.modify(20)
-        assert "later snapshot" in cluster.run("backup", "create", "vm@0", repository,
-                                               expected_status=1).stderr
         cluster.run("volume", "rename", "vm", "renamed")
         cluster.run("snapshot", "create", "renamed@4")
         cluster.run("backup", "create", "renamed@4", repository, "--keep", 3)
@@ -143,6 +141,26 @@ def test_failures_are_clear_and_keep_the_good_backups(cluster: Cluster, bucket: 
     assert [entry["snapshot"] for entry in verified] == ["vm@tuesday"]
     assert len(bucket.list_objects()) == len(objects)
     assert_restores(cluster, f"{bucket.address}/vm@tuesday", expected["tuesday"])
+
+
+def test_old_snapshot_does_not_displace_a_newer_backup(cluster: Cluster, bucket: Bucket) -> None:
+    model = ModelClient(cluster.create_attached_volume("vm", MIB))
+    expected = {}
+    for name in ("vm@older", "vm@old", "vm@new"):
+        model.modify(10)
+        cluster.run("snapshot", "create", name)
+        expected[name] = bytes(model.contents)
+    for name in reversed(expected):
+        cluster.run("backup", "create", name, bucket.address, "--keep", 1)
+        if name == "vm@new":
+            cluster.run("snapshot", "delete", name, "--yes")
+    assert cluster.run_json("backup", "expire", bucket.address, "vm", "--keep", 1, "--yes") == []
+    for name, contents in expected.items():
+        assert_restores(cluster, f"{bucket.address}/{name}", contents)
+    cluster.run("snapshot", "create", "vm@newest")
+    cluster.run("backup", "create", "vm@newest", bucket.address, "--keep", 1)
+    assert len(cluster.run_json("backup", "list", bucket.address)) == 1
+    assert_restores(cluster, f"{bucket.address}/vm@newest", expected["vm@new"])
 
 
 def test_listing_has_several_pages(cluster: Cluster, bucket: Bucket) -> None:

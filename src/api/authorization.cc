@@ -22,6 +22,7 @@ const std::map<std::string_view, std::vector<std::string_view>> kVolumeArguments
     {"detach_snapshot", {"volume"}},
     {"detach_volume", {"volume"}},
     {"flatten_volume", {"volume"}},
+    {"get_job", {"job"}},
     {"get_openapi_document", {}},
     {"get_snapshot", {"volume"}},
     {"get_status", {}},  // The handler uses kTokenPrefixArgument.
@@ -71,10 +72,11 @@ Status authorize_arguments(const Grant& grant, const Route& route, const Json& a
     names.emplace_back("shard_of");
   }
   for (const std::string_view name : names) {
-    if (!has_prefix(arguments.value(name, Json()), *grant.volume_prefix)) {
+    const std::string prefix = (name == "job" ? "flatten:" : "") + *grant.volume_prefix;
+    if (!has_prefix(arguments.value(name, Json()), prefix)) {
       return make_error(ErrorCode::kPermissionDenied,
                         "token '{}' requires that {:?} is present and starts with '{}'",
-                        grant.token_name, name, *grant.volume_prefix);
+                        grant.token_name, name, prefix);
     }
   }
   return {};

@@ -36,6 +36,12 @@ bool has_type(const Json& value, ParameterType type) {
                                            : value.is_boolean();
 }
 
+// Returns the words that precede the name of `type` in a message.
+std::string_view get_type_qualifier(ParameterType type) {
+  constexpr std::array kQualifiers{"a", "a non-negative", "a", "a string", "a string-valued"};
+  return kQualifiers.at(std::to_underlying(type));
+}
+
 Result<Json> collect_values(const Route& route, const RequestTarget& target,
                             std::string_view body) {
   if (route.is_read_only()) {
@@ -99,9 +105,9 @@ Status Route::read_parameters(const RequestTarget& target, std::string_view body
     const bool needs_parsing = is_read_only() && parameter->type != ParameterType::kString;
     arguments[name] = needs_parsing ? parse_flat_json(value.get<std::string>()) : value;
     if (!has_type(arguments[name], parameter->type)) {
-      return make_error(ErrorCode::kInvalidArgument, "parameter {:?} is {}, expected a {}{}", name,
+      return make_error(ErrorCode::kInvalidArgument, "parameter {:?} is {}, expected {} {}", name,
                         value.dump(-1, ' ', false, Json::error_handler_t::replace),
-                        parameter->type == ParameterType::kInteger ? "non-negative " : "",
+                        get_type_qualifier(parameter->type),
                         format_parameter_type(parameter->type));
     }
   }

@@ -36,6 +36,7 @@ def test_token_with_a_prefix_reaches_only_its_volumes(cluster: Cluster) -> None:
     initial_volumes = [(item["id"], item["name"]) for item in cluster.run_json("volume", "list")]
 
     assert [item["name"] for item in api.call("GET", "/v1/volumes")["items"]] == ["a-1", "a-2"]
+    assert not api.call("GET", "/v1/jobs/flatten:a-2")["running"]
     allowed_requests = set()
     for path, operations in api.call("GET", "/v1/openapi.json")["paths"].items():
         for method in map(str.upper, operations):
@@ -55,7 +56,8 @@ def test_token_with_a_prefix_reaches_only_its_volumes(cluster: Cluster) -> None:
             ("snapshots", {"name": "a-"}),
             ("snapshots", {"name": "a-", "volumes": ["a-1", "other"]})]:
         assert get_status(api, "POST", f"/v1/{path}", **parameters) == 403, (path, parameters)
-    for path in ("snapshots?volume=other", "volumes/a-1/snapshots/first/diff?base=other@other"):
+    for path in ("snapshots?volume=other", "jobs/flatten:other",
+                 "volumes/a-1/snapshots/first/diff?base=other@other"):
         assert get_status(api, "GET", f"/v1/{path}") == 403
     assert get_status(api, "GET", "/v1/volumes?token_prefix=") == 400
     assert [(item["id"], item["name"]) for item in cluster.run_json("volume", "list")

@@ -21,7 +21,7 @@ from harness.temporary import create_directory
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 TEST_DIRECTORY = Path(__file__).parent
-IMAGE = b"image" * 1024 * 512
+IMAGE = b"image" * 1024 * 512 + bytes(1024 * 1024)
 
 # Replaces `sudo cinder-rootwrap CONFIG`, since the guest's scripts run as root.
 SUDO_SCRIPT = '#!/usr/bin/bash\nexec "${@:3}"\n'
@@ -75,6 +75,8 @@ def test_second_volume_of_an_image_is_a_clone(host: DeviceHost, cluster: Cluster
     infos = [cluster.run_json("volume", "info", name) for name in host.run("cat volumes").split()]
     assert [(info["size_bytes"], info["clients"]) for info in infos] == [(GIB, []), (2 * GIB, [])]
     assert infos[1]["stored_bytes"] == 0
+    assert cluster.run_json("volume", "usage", infos[0]["name"])[0]["allocated_bytes"] == len(
+        IMAGE.rstrip(b"\0"))
     for info in infos:
         assert Client(cluster.attach(info["name"])).read(0, len(IMAGE)) == IMAGE
     assert host.run("caldera device list --json") == "[]"

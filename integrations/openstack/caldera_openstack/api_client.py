@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
-# A server runs this many operations at once, and closes the connections above 128.
+# A server runs this many operations at once.
 MAX_CONCURRENT_CALLS = 16
 CONNECT_TIMEOUT_SECONDS = 5
 # A server answers within 30 s.

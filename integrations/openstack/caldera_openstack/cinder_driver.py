@@ -6,21 +6,23 @@ from pathlib import Path
 from typing import Any
 
 from cinder import exception, objects
+from cinder.image import image_utils
 from cinder.objects import fields
-from cinder.volume import configuration, driver, volume_types
+from cinder.volume import configuration, driver, volume_types, volume_utils
 from oslo_config import cfg
 from oslo_utils import units
 
 from caldera_openstack.api_client import ApiClient, ApiError
 from caldera_openstack.connector import PROTOCOL, Properties, register_connector
+from caldera_openstack.sparse_copy import copy_raw_image
 
 OPTIONS = [
     cfg.ListOpt("caldera_api_urls", default=[],
                 help="https://HOST:PORT of each metadata node that serves the API."),
     cfg.StrOpt("caldera_authority_path", default="/etc/cinder/caldera/authority.crt",
                help="The cluster's authority.crt."),
-    cfg.StrOpt("caldera_token_path", default="/etc/cinder/caldera/admin.token",
-               help="A file with the admin token."),
+    cfg.StrOpt("caldera_token_path", default="/etc/cinder/caldera/cinder.token",
+               help="A file with a token for the names of Cinder's volumes."),
     cfg.StrOpt("caldera_gateway", help="The gateway or gateway group of all attachments."),
     cfg.IntOpt("caldera_api_timeout", default=120, min=0,
                help="For how many seconds a request without a result is repeated."),
@@ -59,10 +61,6 @@ def get_snapshot_name(snapshot: objects.Snapshot) -> str:
 
 def get_snapshot_path(snapshot: objects.Snapshot) -> str:
     return f"/volumes/{snapshot.volume_name}/snapshots/{get_snapshot_name(snapshot)}"
-
-
-def get_temporary_snapshot_name(clone_id: str) -> str:
-    return f"source-of-{clone_id}"
 
 
 def load_limits(volume_type_id: str | None) -> dict[str, int]:
@@ -153,20 +151,32 @@ class CalderaDriver(driver.CloneableImageVD, driver.BaseVD):
 
     def create_volume_from_snapshot(self, volume: objects.Volume,
                                     snapshot: objects.Snapshot) -> None:
-        self._clone_snapshot(volume, get_snapshot_path(snapshot))
+        self._create_clone(volume, get_snapshot_path(snapshot))
 
     def create_cloned_volume(self, volume: objects.Volume, src_vref: objects.Volume) -> None:
-        self._clone_volumes([volume], [src_vref], get_temporary_snapshot_name(volume.id))
+        self._create_clone(volume, f"/volumes/{src_vref.name}")
 
     def clone_image(self, context: Any, volume: objects.Volume, image_location: Any,
                     image_meta: Properties, image_service: Any) -> tuple[None, bool]:
         """Cinder's image-volume cache then calls create_cloned_volume()."""
         return None, False
 
-    def _clone_snapshot(self, volume: objects.Volume, snapshot_path: str) -> None:
+    def copy_image_to_volume(self, context: Any, volume: objects.Volume, image_service: Any,
+                             image_id: str) -> None:
+        with image_utils.temporary_file() as image_path:
+            image_utils.fetch_to_raw(context, image_service, image_id, image_path,
+                                     self.configuration.volume_dd_blocksize, size=volume.size)
+            connector = volume_utils.brick_get_connector_properties()
+            attachment, volume = self._attach_volume(context, volume, connector)
+            try:
+                copy_raw_image(image_path, attachment["device"]["path"])
+            finally:
+                self._detach_volume(context, attachment, volume, connector, force=True)
+
+    def _create_clone(self, volume: objects.Volume, source_path: str) -> None:
         limits = load_limits(volume.volume_type_id)
-        self._call_api("POST", f"{snapshot_path}/clone", name=volume.name)
-        self.extend_volume(volume, volume.size)
+        self._call_api("POST", f"{source_path}/clone", name=volume.name,
+                       size_bytes=volume.size * units.Gi)
         self._change_limits(volume, NO_LIMITS, limits)
 
     def _clone_volumes(self, volumes: Sequence[objects.Volume], sources: Sequence[objects.Volume],
@@ -176,7 +186,7 @@ class CalderaDriver(driver.CloneableImageVD, driver.BaseVD):
         self._create_snapshots([source.name for source in sources], snapshot_name)
         try:
             for volume, path in zip(volumes, paths, strict=True):
-                self._clone_snapshot(volume, path)
+                self._create_clone(volume, path)
         finally:
             for path in paths:
                 self._call_api("DELETE", path)
@@ -255,11 +265,12 @@ class CalderaDriver(driver.CloneableImageVD, driver.BaseVD):
             if not connector:
                 self._call_api("POST", f"{path}/detach", force=True)
                 return False
-            for client in self._call_api("GET", path)["clients"]:
+            info = self._call_api("GET", path)
+            for client in info["clients"]:
                 if client["host"] == connector["host"]:
                     with ignore_api_error("not_found"):
                         self._call_api("POST", f"{path}/detach", client=client["client"],
-                                       force=True)
+                                       attachment_id=info["attachment_id"], force=True)
         return False
 
     # Snapshots.
@@ -321,7 +332,7 @@ class CalderaDriver(driver.CloneableImageVD, driver.BaseVD):
                               source_vols: Sequence[objects.Volume] | None = None) -> GroupUpdate:
         """`snapshots` or `source_vols` has the order of `volumes`."""
         if source_vols:
-            self._clone_volumes(volumes, source_vols, get_temporary_snapshot_name(group.id))
+            self._clone_volumes(volumes, source_vols, f"source-of-{group.id}")
         else:
             for volume, snapshot in zip(volumes, snapshots or [], strict=True):
                 self.create_volume_from_snapshot(volume, snapshot)

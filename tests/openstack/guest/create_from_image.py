@@ -11,7 +11,7 @@ from unittest import mock
 
 from cinder_service import CinderService
 
-IMAGE = b"image" * 1024 * 512
+IMAGE = b"image" * 1024 * 512 + bytes(1024 * 1024)
 IMAGE_ID = str(uuid.uuid4())
 METADATA = {"id": IMAGE_ID, "size": len(IMAGE), "disk_format": "raw", "container_format": "bare",
             "status": "active", "updated_at": datetime.datetime(2024, 1, 1), "properties": {}}

@@ -57,6 +57,11 @@ class DeviceHost:
         """Files that are added to `root` before the first start() appear in the guest."""
         self.root = install_package(directory)
         self.console_path = directory / "console"
+        self.cpu_count = 2
+        self.memory_mib = 1024
+        self.root_disk_size = "1G"
+        self.forwarded_addresses: list[tuple[str, int]] = []  # To the same ports of the guest.
+        self.kernel_arguments = ""
         self.qemu_command: list[str] = []
         self.processes = contextlib.ExitStack()
         shutil.copy("/bin/busybox", self.root)
@@ -78,16 +83,21 @@ class DeviceHost:
         self.processes.callback(process.kill)
 
     def start(self) -> None:
-        self.qemu_command = self.qemu_command or make_qemu_command(self.root, BOOT_SCRIPT)
+        self.qemu_command = self.qemu_command or make_qemu_command(
+            self.root, BOOT_SCRIPT, disk_size=self.root_disk_size,
+            kernel_arguments=self.kernel_arguments)
+        network_arguments = NETWORK_ARGUMENTS.replace("user,", "user," + "".join(
+            f"hostfwd=tcp:{host}:{port}-:{port}," for host, port in self.forwarded_addresses))
         sockets = Path(self.processes.enter_context(tempfile.TemporaryDirectory()))
         self.start_process("/usr/lib/qemu/virtiofsd", f"--socket-path={sockets}/usr", "-o",
                            "source=/usr,cache=always,sandbox=chroot,log_level=err")
         wait_until((sockets / "usr").exists, "virtiofsd listens")
         with socket.create_server(str(sockets / "shell"), family=socket.AF_UNIX) as listener:
             self.start_process(
-                *self.qemu_command, *shlex.split(NETWORK_ARGUMENTS), "-smp", "2",
+                *self.qemu_command, *shlex.split(network_arguments),
+                "-smp", str(self.cpu_count), "-m", str(self.memory_mib),
                 "-serial", f"unix:{sockets}/shell", "-machine", "memory-backend=memory",
-                "-object", "memory-backend-memfd,id=memory,size=1G,share=on",
+                "-object", f"memory-backend-memfd,id=memory,size={self.memory_mib}M,share=on",
                 "-chardev", f"socket,id=usr,path={sockets}/usr",
                 "-device", "vhost-user-fs-pci,chardev=usr,tag=usr")
             listener.settimeout(TIMEOUT_SECONDS)

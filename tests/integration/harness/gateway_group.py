@@ -20,8 +20,8 @@ class LoadBalancer(socketserver.ThreadingTCPServer):
 
     daemon_threads = True
 
-    def __init__(self, hosts: list[str]) -> None:
-        super().__init__(("127.0.0.1", 0), socketserver.BaseRequestHandler)
+    def __init__(self, hosts: list[str], listen_host: str = "127.0.0.1") -> None:
+        super().__init__((listen_host, 0), socketserver.BaseRequestHandler)
         self.hosts = itertools.cycle(hosts)
 
     def finish_request(self, request: socket.socket, _address: object) -> None:
@@ -38,9 +38,11 @@ class LoadBalancer(socketserver.ThreadingTCPServer):
 
 
 @contextlib.contextmanager
-def run_load_balancer(cluster: Cluster, gateways: list[str]) -> Iterator[LoadBalancer]:
+def run_load_balancer(cluster: Cluster, gateways: list[str],
+                      listen_host: str = "127.0.0.1") -> Iterator[LoadBalancer]:
     """Yields a load balancer for `gateways`."""
-    with LoadBalancer([cluster.get_nodes()[name]["host"] for name in gateways]) as balancer:
+    hosts = [cluster.get_nodes()[name]["host"] for name in gateways]
+    with LoadBalancer(hosts, listen_host) as balancer:
         threading.Thread(target=balancer.serve_forever).start()
         try:
             yield balancer
@@ -49,10 +51,10 @@ def run_load_balancer(cluster: Cluster, gateways: list[str]) -> Iterator[LoadBal
 
 
 @contextlib.contextmanager
-def run_gateway_group(cluster: Cluster) -> Iterator[None]:
+def run_gateway_group(cluster: Cluster, listen_host: str = "127.0.0.1") -> Iterator[None]:
     """Restarts all gateways of `cluster` as members of the group GROUP_NAME."""
     names = cluster.get_node_names("gateway")
-    with run_load_balancer(cluster, names) as balancer:
+    with run_load_balancer(cluster, names, listen_host) as balancer:
         for name in names:
             cluster.set_config_value(name, "group", GROUP_NAME)
             cluster.set_config_value(name, "group_address", "%s:%d" % balancer.server_address)

@@ -62,21 +62,21 @@ def make_bootable(root: Path, extra_program_paths: tuple[str, ...]) -> None:
         "[Manager]\nShowStatus=no\nDefaultStandardOutput=null\n")
 
 
-def make_qemu_command(root: Path, script: str,
-                      extra_program_paths: tuple[str, ...] = ()) -> list[str]:
+def make_qemu_command(root: Path, script: str, extra_program_paths: tuple[str, ...] = (),
+                      disk_size: str = "1G", kernel_arguments: str = "") -> list[str]:
     """Returns the command that boots `root` and runs the shell script, with its output in the file
     `console` beside `root`."""
     make_bootable(root, extra_program_paths)
     (root / "root/script").write_text(script)
     disk_path = root.with_name("disk")
-    run_tool("mkfs.ext4", "-q", "-d", root, disk_path, "1G")
+    run_tool("mkfs.ext4", "-q", "-d", root, disk_path, disk_size)
     return ["qemu-system-x86_64", "-cpu", "max", "-m", "1024", "-nodefaults", "-display", "none",
             "-no-reboot", "-serial", f"file:{root.with_name('console')}",
             "-kernel", str(find_kernel()),
             "-drive", f"file={disk_path},format=raw,if=none,id=disk,cache=unsafe",
             "-device", "nvme,drive=disk,serial=root",
             "-append", f"{KERNEL_ARGUMENTS} root=/dev/nvme0n1 rootwait rw init={SYSTEMD_PATH} "
-                       "systemd.unit=script.service"]
+                       f"systemd.unit=script.service {kernel_arguments}"]
 
 
 def run_under_systemd(root: Path, script: str, extra_program_paths: tuple[str, ...] = ()) -> str:

@@ -155,7 +155,7 @@ ClusterSpace NodeSelector::get_space() const {
   table_.update(cluster_, failures_.get_probed_nodes());
   ClusterSpace space = table_.get_space();
   space.gateway_count = cluster_.get_gateway_count();
-  space.mean_age = table_.get_nodes().size() * Duration(1s) / (2 * kSpaceUpdatesPerSecond);
+  space.share_duration = compute_share_duration(space.gateway_count, table_.get_nodes().size());
   return space;
 }
 

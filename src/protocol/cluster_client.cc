@@ -220,7 +220,9 @@ Status ClusterClient::apply_view(const proto::ClusterView& view) {
   }
   is_cluster_unused_ = view.is_unused();
   is_view_unconfirmed_ = view.is_unconfirmed();
-  gateway_count_ = view.gateway_count();
+  if (view.gateway_count() != 0) {  // A new leader has not counted them yet.
+    gateway_count_ = view.gateway_count();
+  }
   if (view.live_bytes() != 0 && view.live_bytes() != live_bytes_) {
     live_bytes_ = view.live_bytes();
     ++storage_change_count_;

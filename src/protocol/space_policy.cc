@@ -1,6 +1,7 @@
 #include "protocol/space_policy.h"
 
 #include "base/assert.h"
+#include "protocol/cluster_client.h"
 
 namespace caldera {
 namespace {
@@ -47,8 +48,9 @@ constexpr Duration kMaxWriteDelay = 1s;
 
 // So few gateways see the space fall in the replies to their own writes.
 constexpr uint32_t kMaxUnlimitedGatewayCount = 4;
-// Longer than a heartbeat interval plus a refresh interval of the cluster view.
-constexpr Duration kMinSpaceDuration = 3s;
+// Three times the view's lag, which is a heartbeat interval plus a refresh interval.
+constexpr Duration kMinShareDuration = 6s;
+constexpr double kShareReserveFactor = 1.25;
 
 uint64_t get_reserve_unit(uint64_t capacity_bytes) {
   return std::min({kMaxReserveUnit, 2 * kBaseReserveUnit + capacity_bytes / 1024,
@@ -227,13 +229,26 @@ Duration compute_write_delay(const ClusterSpace& space, uint64_t block_count,
       std::min<Seconds>(block_delay * block_count, kMaxWriteDelay));
 }
 
+// The second term is the mean time for which a node's space waits for its turn in the view.
+Duration compute_share_duration(uint32_t gateway_count, size_t storage_node_count) {
+  if (gateway_count <= kMaxUnlimitedGatewayCount) {
+    return Duration::zero();
+  }
+  return kMinShareDuration + Duration(1s) * storage_node_count / (2 * kSpaceUpdatesPerSecond);
+}
+
+double compute_share_reserve(double write_rate, Duration share_duration) {
+  const std::chrono::duration<double> duration = share_duration;
+  return std::min(kShareReserveFactor * write_rate * duration.count(), kFullPauseFreeFraction);
+}
+
 std::optional<double> compute_share_rate(const ClusterSpace& space) {
-  if (space.gateway_count <= kMaxUnlimitedGatewayCount || space.get_total_bytes() == 0) {
+  if (space.share_duration == Duration::zero() || space.get_total_bytes() == 0) {
     return std::nullopt;
   }
   const double available_bytes = std::max(space.get_free_fraction(), kMinThrottleFreeFraction) *
                                  static_cast<double>(space.get_total_bytes());
-  const std::chrono::duration<double> duration = kMinSpaceDuration + space.mean_age;
+  const std::chrono::duration<double> duration = space.share_duration;
   return available_bytes / static_cast<double>(to_raw_bytes(kBlockSize)) / duration.count() /
          (space.gateway_count - kMaxUnlimitedGatewayCount);
 }

@@ -33,7 +33,7 @@ struct ClusterSpace {
   // Whether the live data may have reached compute_live_limit(), so that only overwrites proceed.
   bool is_at_live_limit = false;
   uint32_t gateway_count = 0;  // That may write to this space.
-  Duration mean_age{};         // How long a node's report waits for its turn in the cluster view.
+  Duration share_duration{};   // See compute_share_duration().
 
   // 0 while no space is known.
   uint64_t get_total_bytes() const { return used_bytes + available_bytes; }
@@ -156,8 +156,15 @@ bool has_space_for_padding(const ClusterSpace& space, size_t node_count,
 // `conserves_space` also applies ClusterSpace::conserved_bytes.
 Duration compute_write_delay(const ClusterSpace& space, uint64_t block_count, bool conserves_space);
 
-// Returns the blocks that one of many gateways may send in a second, so that the available bytes
-// last until all have seen them fall. A few gateways have no limit: compute_write_delay() suffices.
+// Returns how long the available bytes must last, because gateways see each other's writes late.
+// It is 0 for a few gateways, for which compute_write_delay() suffices.
+Duration compute_share_duration(uint32_t gateway_count, size_t storage_node_count);
+
+// Returns the fraction of the space that cleaning keeps free in addition, so that the gateways'
+// shares can grow beyond `write_rate`, which is in fractions of the space each second.
+double compute_share_reserve(double write_rate, Duration share_duration);
+
+// Returns the blocks that one gateway may send in a second, if they are limited.
 std::optional<double> compute_share_rate(const ClusterSpace& space);
 
 // --- Rebalancing and reporting ---

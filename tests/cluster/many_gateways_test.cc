@@ -51,6 +51,7 @@ TEST_F(ManyGatewaysTest, OverloadDoesNotFillTheDisksWithRejectedAttempts) {
                  .rack_count = 20,
                  .gateway_count = kGatewayCount,
                  .disk = {.size = 32 * kMiB}});
+  run_for(3s);  // The first view of a new cluster lacks the gateways that register later.
   for (uint32_t index = 0; index < kGatewayCount; ++index) {
     const std::string name = "volume-" + std::to_string(index);
     ASSERT_TRUE(run(management::create_volumes(cluster->make_context(), {name}, kVolumeSize)));

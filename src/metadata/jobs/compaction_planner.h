@@ -25,6 +25,7 @@ class CompactionPlanner {
 
   // The map was created, modified or dropped.
   void record_map_change(MapId id);
+  void set_share_duration(Duration duration) { activity_.set_share_duration(duration); }
   void record_space_sample(size_t shard_count) { activity_.record_space_sample(shard_count); }
 
   // The job's runs stay claimed until release_job().

@@ -37,6 +37,9 @@ class JobScheduler {
   void refresh_conditions(const HashMap<NodeId, StorageNode>& nodes, size_t shard_count,
                           uint64_t live_bytes, std::optional<uint64_t> change_count = {});
 
+  // See compute_share_duration().
+  void set_share_duration(Duration duration) { compactions_.set_share_duration(duration); }
+
   // Extends and ends the claims of a session, unless a later poll has superseded `request`.
   // Returns the jobs that the session must cancel.
   std::vector<uint64_t> record_poll(const proto::PollJobRequest& request);

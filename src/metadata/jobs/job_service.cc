@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/space_policy.h"
+
 namespace caldera {
 
 Task<Result<proto::PollJobResponse>> JobService::poll_job(proto::PollJobRequest request) {
@@ -58,6 +60,8 @@ Status JobService::refresh_scheduler(SessionId session) {
   if (std::optional<MeasurementScopes> scopes = shard_.take_measurement_scopes()) {
     scheduler_->set_measurement_scopes(*std::move(scopes));
   }
+  scheduler_->set_share_duration(
+      compute_share_duration(cluster_.get_gateway_count(), cluster_.get_storage_nodes().size()));
   scheduler_->refresh_conditions(cluster_.get_storage_nodes(), cluster_.get_shards().size(),
                                  cluster_.get_live_bytes(), cluster_.get_storage_change_count());
   return {};

@@ -1,5 +1,6 @@
 #include "metadata/jobs/write_activity.h"
 
+#include <chrono>
 #include <cmath>
 #include <utility>
 
@@ -16,6 +17,7 @@ constexpr double kPriorWindow = 0.002;
 // The usual age of the nodes' space in a cluster view.
 constexpr Duration kSpaceReportAge = 1s;
 constexpr Duration kSpaceAveragingTime = 1s;
+constexpr std::chrono::duration<double> kRateAveragingTime = 5s;
 
 }  // namespace
 
@@ -30,6 +32,9 @@ void WriteActivity::record_map(const MapState& map) {
   const Sample sample{map.destaged_version, clock_};
   History& history =
       maps_.try_emplace(map.id, History{sample, sample, sample, map.version}).first->second;
+  written_block_count_ += std::exchange(history.is_known, true)
+                              ? subtract_saturating(map.tail.size(), history.tail_entry_count)
+                              : 0;
   record_size(history, map.get_stored_block_count(), dead_block_count, map.tail.size());
   if (std::exchange(history.version, map.version) != map.version) {
     last_commit_time_ = get_time();
@@ -50,6 +55,7 @@ void WriteActivity::remove_map(MapId map) {
 
 void WriteActivity::record_destage(History& history, Version destaged_version,
                                    uint64_t block_count) {
+  written_block_count_ += block_count;
   clock_ += static_cast<double>(block_count) / get_capacity_block_count();
   history.last_destage = {destaged_version, clock_};
   if (clock_ - history.next_window_start.clock >= kRateWindow) {
@@ -72,6 +78,11 @@ void WriteActivity::record_space_sample(size_t shard_count) {
       size_samples_.empty()
           ? 1
           : 1 - std::exp(-1.0 * (now - size_samples_.back().first) / kSpaceAveragingTime);
+  if (!size_samples_.empty()) {
+    mean_blocks_per_second_ *= std::exp((size_samples_.back().first - now) / kRateAveragingTime);
+  }
+  mean_blocks_per_second_ +=
+      static_cast<double>(std::exchange(written_block_count_, 0)) / kRateAveragingTime.count();
   size_samples_.emplace_back(now, stored_block_count_);
   while (size_samples_.front().first < now - kSpaceReportAge) {
     size_samples_.pop_front();
@@ -101,7 +112,8 @@ double WriteActivity::get_space_share() const {
 }
 
 double WriteActivity::estimate_free_fraction() const {
-  return mean_free_fraction_ -
+  const double write_rate = mean_blocks_per_second_ / get_capacity_block_count();
+  return mean_free_fraction_ - compute_share_reserve(write_rate, share_duration_) -
          (static_cast<double>(stored_block_count_) - mean_reported_block_count_) /
              get_capacity_block_count();
 }

@@ -24,6 +24,8 @@ class WriteActivity {
   // Call this after each sample of the cluster's conditions.
   void record_space_sample(size_t shard_count);
 
+  void set_share_duration(Duration duration) { share_duration_ = duration; }
+
   // The time since the last commit to any map, or since construction.
   Duration get_idle_time() const { return get_time() - last_commit_time_; }
 
@@ -34,7 +36,8 @@ class WriteActivity {
   double get_space_share() const;
 
   // The recent mean of the cluster's free fraction, less what the shard has added since. The view
-  // alone is so late that compaction would alternate between bursts and pauses.
+  // alone is so late that compaction would alternate between bursts and pauses. It excludes
+  // compute_share_reserve().
   double estimate_free_fraction() const;
 
   // See compute_journal_reserve().
@@ -58,6 +61,7 @@ class WriteActivity {
     uint64_t dead_block_count = 0;
     uint64_t tail_entry_count = 0;
     uint64_t overwritten_block_count = 0;  // Since the last scans of the ranges.
+    bool is_known = false;                 // Otherwise its tail is from before this leader.
   };
 
   void record_destage(History& history, Version destaged_version, uint64_t block_count);
@@ -76,6 +80,10 @@ class WriteActivity {
   std::deque<std::pair<Instant, uint64_t>> size_samples_;  // The first is what the view shows.
   double mean_free_fraction_ = 1;
   double mean_reported_block_count_ = 0;
+  Duration share_duration_{};
+  // Since the last space sample. A journaled block counts in its tail, and again when destaged.
+  uint64_t written_block_count_ = 0;
+  double mean_blocks_per_second_ = 0;
 };
 
 }  // namespace caldera

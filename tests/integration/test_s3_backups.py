@@ -5,8 +5,6 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import pytest
-
 from harness.client import Client, ModelClient, assert_contents, assert_same_data
 from harness.cluster import BINARY, GIB, MIB, Cluster, run_caldera
 from harness.s3_server import SECRET_ACCESS_KEY, Bucket
@@ -30,7 +28,6 @@ def run_with_pipes(cluster: Cluster, *arguments: object, data: bytes = b"",
     return result.stdout, result.stderr.decode()
 
 
-@pytest.mark.sanitized
 def test_each_retained_backup_restores_in_a_new_cluster(bucket: Bucket) -> None:
     repository = f"{bucket.address}/site a/+1"
     expected = {}

@@ -5,8 +5,6 @@ import json
 from pathlib import Path
 from typing import Any
 
-import pytest
-
 from harness.api import ApiClient
 from harness.client import Client, ModelClient, assert_contents, generate_data
 from harness.cluster import MIB, Cluster, run_caldera
@@ -105,7 +103,6 @@ def test_job_resumes_after_its_worker_is_killed(cluster: Cluster, bucket: Bucket
     assert_contents(cluster.attach("restored"), data)
 
 
-@pytest.mark.sanitized
 def test_status_api_and_metrics_show_failures_and_backups(cluster: Cluster, bucket: Bucket) -> None:
     api = ApiClient(cluster)
     model = ModelClient(cluster.create_attached_volume("vm", MIB))

@@ -19,6 +19,25 @@ namespace {
 
 using management::Health;
 
+Task<bool> measure_isolation(ClusterClient& client) {
+  CALDERA_ASSERT(co_await client.refresh_view());
+  const FailureDetector detector(client);
+  StorageAccessProbe probe(client, detector);
+  co_return co_await probe.measure_storage_isolation();
+}
+
+// Returns the copysets of a new writer, which are expected to equal the stored ones.
+Task<std::vector<Copyset>> load_copysets(const ClusterClient& client) {
+  ClusterClient writer(
+      client.get_runtime(),
+      {.metadata_addresses = client.get_configured_addresses(), .tracks_copysets = true});
+  CALDERA_ASSERT(co_await writer.refresh_view());
+  NodeTable table;
+  table.update(writer, {});
+  EXPECT_TRUE(encode_copysets(table.get_copysets()) == writer.get_copysets());
+  co_return table.get_copysets();
+}
+
 class LargeClusterTest : public FaultFixture {
  protected:
   static constexpr uint32_t kHostCount = 30;
@@ -90,20 +109,14 @@ TEST_F(LargeClusterTest, FirstLinkReportOfAGatewayHasAllNodesOfACutHost) {
 TEST_F(LargeClusterTest, AccessProbePingsASampleAndDetectsIsolation) {
   start_large_cluster();
   ClusterClient& client = cluster->make_context().cluster;
-  const auto measure_isolation = [&]() -> Task<bool> {
-    CALDERA_ASSERT(co_await client.refresh_view());
-    const FailureDetector detector(client);
-    StorageAccessProbe probe(client, detector);
-    co_return co_await probe.measure_storage_isolation();
-  };
 
-  EXPECT_LT(
-      measure_counter("rpc_connections_opened", [&] { EXPECT_FALSE(run(measure_isolation())); }),
-      2 * StorageAccessProbe::kMaxSampleCount);
+  EXPECT_LT(measure_counter("rpc_connections_opened",
+                            [&] { EXPECT_FALSE(run(measure_isolation(client))); }),
+            2 * StorageAccessProbe::kMaxSampleCount);
   for (uint32_t host_index = 0; host_index < kHostCount; ++host_index) {
     get_links().partition({cluster->get_client().get_name()}, list_host_nodes(host_index));
   }
-  EXPECT_TRUE(run(measure_isolation()));
+  EXPECT_TRUE(run(measure_isolation(client)));
 }
 
 TEST_F(LargeClusterTest, StorageNodesThatStartWithoutAQuorumSlowTheirRetries) {
@@ -186,19 +199,8 @@ TEST_F(LargeClusterTest, TopMeasuresStorageNodesThroughTheReplicas) {
 
 TEST_F(LargeClusterTest, StoredCopysetsSurviveRestartsAndLoseOnlyADrainedNode) {
   nbd::Client& client = start_large_cluster();
-  const auto load_copysets = [&]() -> Task<std::vector<Copyset>> {
-    ClusterClient viewer(
-        cluster->get_client().get_runtime(),
-        {.metadata_addresses = cluster->make_context().cluster.get_configured_addresses(),
-         .tracks_copysets = true});
-    CALDERA_ASSERT(co_await viewer.refresh_view());
-    NodeTable table;
-    table.update(viewer, {});
-    EXPECT_TRUE(encode_copysets(table.get_copysets()) == viewer.get_copysets());
-    co_return table.get_copysets();
-  };
   run_for(20s);
-  const std::vector<Copyset> initial = run(load_copysets());
+  const std::vector<Copyset> initial = run(load_copysets(cluster->make_context().cluster));
   ASSERT_EQ(initial.size(), kNodeCount * kCopysetsPerNode / kCopysetSize);
 
   ASSERT_TRUE(run(management::start_drain(cluster->make_context(), {.names = {"storage-5"}})));
@@ -207,7 +209,7 @@ TEST_F(LargeClusterTest, StoredCopysetsSurviveRestartsAndLoseOnlyADrainedNode) {
   }
   run_for(40s);
 
-  const std::vector<Copyset> adapted = run(load_copysets());
+  const std::vector<Copyset> adapted = run(load_copysets(cluster->make_context().cluster));
   ASSERT_EQ(adapted.size(), initial.size());
   size_t changed_count = 0;
   for (size_t index = 0; index < initial.size(); ++index) {

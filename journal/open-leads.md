@@ -21,6 +21,9 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 
 ## Availability
 
+- With 7,649 nodes on 155 one-core machines, the return of the cluster group's leadership to a restarted node was twice followed by another election 2.7 s later.
+  That node used 0.7 to 0.9 of its core for 15 s after its restart. Overload is the suspected cause, and no smaller run has reproduced it.
+- In the same run, about 900 sessions of workers were closed as silent, which cancelled their jobs. The cause was not analyzed.
 - A forced attach between the two requests of `volume unmap`, or of the OpenStack driver's detach, can make it revoke the new attachment's client of the same number.
 - A dead guest's `ACQUIRE` in transit can take a free lock before its `RELEASE`, and fence a second, live destination.
 - If a gateway has stopped reading a direct owner's connection, a TCP timeout may count as a close, which lets a new attach take over.

@@ -24,6 +24,44 @@ constexpr Duration kReadinessPollInterval = 50ms;
 // An attempt that the deadline truncates would report the metadata service as unavailable.
 constexpr Duration kMinReadinessAttemptDuration = 3s;
 
+// The nodes of a larger cluster may need longer to find a new leader than confirm_membership()
+// waits.
+constexpr int kMaxPromptNodeCount = 100;
+
+// Marks the storage nodes as up that were so under the previous leader, and that a new leader has
+// neither heard from nor timed out. Returns them.
+std::set<NodeId> presume_unheard_nodes_up(proto::Membership& membership) {
+  std::set<NodeId> nodes;
+  if (membership.storage_nodes_size() + membership.services_size() <= kMaxPromptNodeCount) {
+    return nodes;
+  }
+  for (proto::Membership::StorageNode& node : *membership.mutable_storage_nodes()) {
+    if (node.is_reconciling() && node.heartbeat_count() == 0) {
+      node.set_is_reconciling(false);
+      node.mutable_info()->set_is_up(true);
+      nodes.emplace(node.info().id());
+    }
+  }
+  return nodes;
+}
+
+// Such nodes are no evidence of an outage, but no count or wait may rely on them.
+void report_unheard_nodes(const std::set<NodeId>& nodes, ClusterStatus& status) {
+  if (nodes.empty()) {
+    return;
+  }
+  for (NodeInfo& node : status.nodes) {
+    if (node.role == NodeRole::kStorage && nodes.contains(node.id)) {
+      node.is_up = false;
+      node.is_reconciling = true;
+    }
+  }
+  status.tolerated_data_failure_count = status.tolerated_write_failure_count = 0;
+  status.warnings.push_back(fmt::format(
+      "{} storage nodes have not reached the new metadata leader yet, and are listed as down.",
+      nodes.size()));
+}
+
 Task<Status> load_group_reports(Context context, const proto::GroupLayout& layout,
                                 ClusterReports& reports) {
   CO_ASSIGN_OR_RETURN(const auto replicas, parse_addresses(layout.replica_addresses()));
@@ -48,7 +86,7 @@ Task<Status> load_group_reports(Context context, const proto::GroupLayout& layou
 }
 
 // Fails if the cluster group does not answer.
-Task<Result<ClusterReports>> load_reports(Context context) {
+Task<Result<ClusterReports>> load_reports(Context context, std::set<NodeId>& unheard_nodes) {
   proto::GetMembershipRequest request;
   request.set_allows_unconfirmed_history(true);
   CO_ASSIGN_OR_RETURN(
@@ -57,6 +95,7 @@ Task<Result<ClusterReports>> load_reports(Context context) {
                            methods::kGetMembership, request));
   ClusterReports reports;
   reports.membership = co_await confirm_membership(context, std::move(membership), request);
+  unheard_nodes = presume_unheard_nodes_up(reports.membership);
   const auto& layouts = reports.membership.groups();
   std::vector<Task<Status>> tasks;
   for (const proto::GroupLayout& layout : layouts) {
@@ -156,7 +195,8 @@ Task<ClusterStatus> get_status(Context context) {
   std::optional<std::vector<std::string>> causes;
   TaskScope diagnosis;
   diagnosis.spawn(store_result(diagnose_after_delay(context), causes));
-  Result<ClusterReports> reports = co_await load_reports(context);
+  std::set<NodeId> unheard_nodes;
+  Result<ClusterReports> reports = co_await load_reports(context, unheard_nodes);
   if (!reports || !reports->unavailable_shards.empty()) {
     co_await diagnosis.join();
   }
@@ -172,6 +212,7 @@ Task<ClusterStatus> get_status(Context context) {
   }
   reports->metadata_problems = std::move(problems);
   ClusterStatus status = assess_health(*reports);
+  report_unheard_nodes(unheard_nodes, status);
   co_await assess_schedules(context, status);
   co_await assess_missing_parents(context, *reports, status);
   co_await assess_witness_links(context, *reports, status);

@@ -13,6 +13,9 @@
 #include "management/check.h"
 #include "management/drain.h"
 #include "management/maintenance.h"
+#include "protocol/cluster_methods.h"
+#include "protocol/forwarding_methods.h"
+#include "simulation/message_interceptor.h"
 
 namespace caldera {
 namespace {
@@ -162,6 +165,27 @@ TEST_F(LargeClusterTest, ViewFromANewLeaderFollowsARackThatRestarts) {
   EXPECT_EQ(read_block(client, 0), make_block('b'));
   EXPECT_THAT(run(management::check_cluster(cluster->make_context(), {})).value().problems,
               testing::IsEmpty());
+}
+
+TEST_F(LargeClusterTest, NodesThatANewLeaderHasNotHeardAreAnOutageOnlyAfterTheirTimeout) {
+  start_large_cluster();
+  Process& leader = cluster->get_node(find_leader(0)).process;
+  const simulation::MessageInterceptor interceptor(
+      *cluster, [](const simulation::InterceptedMessage& message) {
+        if (message.method_id != methods::kStorageHeartbeat.id &&
+            message.method_id != methods::kForwardRequest.id) {
+          message.deliver();
+        }
+      });
+  leader.crash();
+
+  const management::ClusterStatus status = get_status();
+  EXPECT_EQ(status.health, Health::kDegraded) << fmt::to_string(fmt::join(status.problems, " "));
+  EXPECT_THAT(status.warnings, testing::Contains(testing::HasSubstr("360 storage nodes have not")));
+  EXPECT_EQ(status.tolerated_data_failure_count, 0);
+  EXPECT_FALSE(std::ranges::find(status.nodes, "storage-359", &management::NodeInfo::name)->is_up);
+  run_for(15s);
+  EXPECT_EQ(get_status().health, Health::kUnavailable);
 }
 
 TEST_F(LargeClusterTest, TopMeasuresStorageNodesThroughTheReplicas) {

@@ -16,6 +16,7 @@ Handler check_cluster, revoke_credentials;
 Handler list_nodes, list_credentials, drain_nodes, cancel_drain, list_drains, remove_nodes;
 Handler assess_stop, start_maintenance, end_maintenance;
 Handler get_rebalance, start_rebalance, cancel_rebalance;
+Handler move_volume_to_shard, remove_shard;
 Handler list_metadata_nodes, list_metadata_groups, move_metadata_replicas, rebalance_metadata;
 Handler add_shards, list_schedules, set_schedule, delete_schedule, delete_snapshot_of_all_volumes;
 Handler list_backups;

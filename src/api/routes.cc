@@ -42,6 +42,8 @@ constexpr Parameter kVolumes{"volumes", kStringList, true, "The names of the vol
 constexpr Parameter kResume{"resume", kBoolean, false, "Takes only the snapshots that are missing"};
 constexpr Parameter kReplacement{"replacement", kString, true, "A running metadata node"};
 constexpr Parameter kReplicaCount{"replica_count", kInteger, false, "Grows groups to 3, 5 or 7"};
+constexpr Parameter kShard{"shard", kInteger, true, "The number of the shard"};
+constexpr Parameter kNoPin{"no_pin", kBoolean, false, "Lets the balancer move the volume again"};
 constexpr Parameter kShardCount{"shard_count", kInteger, true, "The number of shards afterwards"};
 constexpr Parameter kKeepCount{"keep_count", kInteger, false, "For each volume: 1 to 1024"};
 constexpr Parameter kPeriod{"interval_seconds", kInteger, false, "By default 86400"};
@@ -218,6 +220,9 @@ const std::vector<Route> kRoutes = add_id_parameters({
      "Start to even out replicas and leaders", {kReplicaCount}, "", handlers::rebalance_metadata},
     {"POST", "/v1/metadata/shards", "add_shards",
      "Add shards", {kShardCount}, "", handlers::add_shards},
+    {"POST", "/v1/metadata/remove-shard", "remove_shard",
+     "Start to move the volumes and data of a shard to the others", {kShard}, "",
+     handlers::remove_shard},
     {"POST", "/v1/metadata/declare-lost", "declare_metadata_nodes_lost",
      "Stop waiting for nodes that did not survive a power loss", {kAddresses}, "",
      handlers::declare_replicas_lost},
@@ -274,6 +279,8 @@ const std::vector<Route> kRoutes = add_id_parameters({
      handlers::set_volume_limits},
     {"POST", "/v1/volumes/{volume}/flatten", "flatten_volume",
      "Start to copy the data that a volume inherits", {}, "", handlers::flatten_volume},
+    {"POST", "/v1/volumes/{volume}/move-to-shard", "move_volume_to_shard",
+     "Move a volume to another shard", {kShard, kNoPin}, "", handlers::move_volume_to_shard},
     {"POST", "/v1/volumes/{volume}/move", "move_volume",
      "Move a volume within its gateway group", {kMember}, "", handlers::move_volume},
     {"POST", "/v1/volumes/{volume}/attach", "attach_volume",

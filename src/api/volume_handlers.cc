@@ -117,7 +117,7 @@ Task<Result<std::vector<management::VolumeInfo>>> list_selected_volumes(Context 
                                                                         const Json& arguments) {
   const std::optional<std::string> gateway = find_text(arguments, "gateway");
   const std::string prefix = arguments.value(kTokenPrefixArgument, "");
-  CO_ASSIGN_OR_RETURN(auto volumes, co_await management::list_volumes(context));
+  CO_ASSIGN_OR_RETURN(auto volumes, co_await management::describe_volumes(context));
   std::erase_if(volumes, [&](const management::VolumeInfo& volume) {
     return !volume.name.starts_with(prefix) ||
            (gateway && volume.gateway != gateway && volume.holder != gateway);

@@ -1,6 +1,7 @@
 #include "backup/cluster_snapshot.h"
 
 #include "base/counters.h"
+#include "protocol/redirected_calls.h"
 #include "protocol/volume_methods.h"
 #include "runtime/retry.h"
 
@@ -12,6 +13,7 @@ const Counter kReadBytes("backup_read_bytes");
 struct LoadedSnapshot {
   format::Backup description;
   MapReference reference;
+  MapReference origin;  // Unlike `reference`, it stays the same in a move between shards.
   std::shared_ptr<MapView> view;
 };
 
@@ -135,12 +137,15 @@ class ClusterSnapshot final : public SnapshotSource {
     *request.add_targets() = std::move(target);
     const Instant deadline = get_time() + readers_.timeout;
     CO_ASSIGN_OR_RETURN(const auto response, co_await retry_while_busy(deadline, [&] {
-                          return readers_.maps.io.cluster.call_shard(
-                              shard_, methods::kGetSnapshots, request, {.deadline = deadline});
+                          return call_with_redirects(readers_.maps.io.cluster, shard_,
+                                                     methods::kGetSnapshots, request,
+                                                     {.deadline = deadline});
                         }));
     CO_RETURN_IF_ERROR(from_item_status(response.statuses(0)));
     const proto::SnapshotInfo& info = response.snapshots(0);
-    LoadedSnapshot snapshot{.reference = from_proto(info.reference())};
+    LoadedSnapshot snapshot{
+        .reference = from_proto(info.reference()),
+        .origin = from_proto(info.has_origin() ? info.origin() : info.reference())};
     snapshot.description.set_volume_id(info.volume());
     snapshot.description.set_volume_name(info.volume_name());
     snapshot.description.set_snapshot_name(info.name());
@@ -163,7 +168,7 @@ class ClusterSnapshot final : public SnapshotSource {
 
   Task<Status> check_unchanged(const LoadedSnapshot& expected) {
     CO_ASSIGN_OR_RETURN(const LoadedSnapshot current, co_await find_snapshot(expected.description));
-    if (current.reference != expected.reference) {
+    if (current.origin != expected.origin) {
       co_return make_error(ErrorCode::kConflict, "{}@{} has moved to another map",
                            current.description.volume_name(), current.description.snapshot_name());
     }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "blockmap/map_difference.h"
+#include "protocol/redirected_calls.h"
 #include "protocol/volume_methods.h"
 
 namespace caldera {
@@ -35,9 +36,9 @@ Task<Result<DirtyBitmap>> DirtyBitmap::open(const Volume& volume, std::string ba
   proto::Target& base = *request.add_targets();
   base.set_volume(description.volume());
   base.set_snapshot(base_snapshot);
-  CO_ASSIGN_OR_RETURN(
-      const auto response,
-      co_await maps.io.cluster.call_shard(volume.get_shard(), methods::kGetSnapshots, request));
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await call_with_redirects(maps.io.cluster, volume.get_shard(),
+                                                   methods::kGetSnapshots, request));
   CO_RETURN_IF_ERROR(from_item_status(response.statuses(0)));
 
   DirtyBitmap bitmap;

@@ -4,6 +4,7 @@
 #include "nbd/forwarding.h"
 #include "protocol/export_name.h"
 #include "protocol/holder_methods.h"
+#include "protocol/volume_move.h"
 #include "runtime/backoff.h"
 #include "runtime/task_scope.h"
 
@@ -45,11 +46,16 @@ Task<Result<Response>> send_holder_request(ClusterClient& cluster, const Gateway
   request.set_holder_address(std::move(holder));
   request.set_client(name.client.value);
   proto::OpenAttachmentRequest& sender = *request.mutable_sender();
-  sender.set_attachment(name.attachment.value);
   sender.set_secret(name.secret);
   sender.set_group(options.group.name);
   sender.set_nbd_address(options.group.member_address);
-  co_return co_await cluster.call_shard(name.shard, method, std::move(request));
+  for (AttachmentLocation location(name);;) {
+    sender.set_attachment(location.get_attachment().value);
+    Result<Response> response = co_await cluster.call_shard(location.get_shard(), method, request);
+    if (response || !location.follow_redirect(response.error())) {
+      co_return response;
+    }
+  }
 }
 
 // A holder whose host has failed does not close its connections. An open would also show that, but

@@ -34,6 +34,10 @@ Task<> Volume::run(const VolumeContext& context, std::function<bool()> is_in_use
       if (Status status = co_await open_lease()) {
         finished_open_count_ = open_count;
         handle_open();
+      } else if (location_.follow_redirect(status.error())) {
+        if (lease_) {
+          lease_->end();
+        }
       } else if (is_transient(status.error())) {
         co_await sleep_for(kOpenBackoff.get_delay(open_count - finished_open_count_));
       } else {
@@ -110,10 +114,9 @@ Task<Status> Volume::open_lease() {
       buffered_items_ = view->get_tail().take_buffered_items();
     }
   }
-  CO_ASSIGN_OR_RETURN(const auto session,
-                      co_await context_->sessions.get_session(export_name_.shard));
+  CO_ASSIGN_OR_RETURN(const auto session, co_await context_->sessions.get_session(get_shard()));
   proto::OpenAttachmentRequest request;
-  request.set_attachment(export_name_.attachment.value);
+  request.set_attachment(location_.get_attachment().value);
   request.set_secret(export_name_.secret);
   request.set_gateway(context_->options.name);
   request.set_group(context_->options.group.name);
@@ -121,7 +124,10 @@ Task<Status> Volume::open_lease() {
   request.set_holder_token(holder_token_);
   request.set_is_resume(finished_open_count_ > 0);
   request.set_last_epoch(opened_epoch_.value);
-  *request.mutable_known_version() = get_known_version();
+  // The identifier of another shard's map would make this shard halt.
+  if (!lease_ || lease_->session->get_session().get_shard() == get_shard()) {
+    *request.mutable_known_version() = get_known_version();
+  }
   CO_ASSIGN_OR_RETURN(auto opened, co_await session->open_attachment(request, state_changed_));
   opened_epoch_ = Epoch(opened.description.epoch());
   limiter_.set_limits(opened.description.limits());
@@ -133,7 +139,8 @@ Task<Status> Volume::open_lease() {
     lease_->end();
   }
   if (Status status = co_await load_view(*opened.lease, opened.description); !status) {
-    if (opened.lease->is_ended) {
+    // A move drops a map without entries, and the next open shows whether that happened.
+    if (opened.lease->is_ended || has_error(status, ErrorCode::kNotFound)) {
       co_return make_error(ErrorCode::kBusy, "the lease ended while its map was loading");
     }
     session->start_release(opened.lease->attachment, opened.lease->epoch);
@@ -158,12 +165,11 @@ Task<Status> Volume::load_view(AttachmentLease& lease,
                                const proto::OpenAttachmentResponse& description) {
   const MapId map(description.map());
   if (description.has_snapshot_version()) {
-    const MapReference snapshot{export_name_.shard, map, Version(description.snapshot_version())};
+    const MapReference snapshot{get_shard(), map, Version(description.snapshot_version())};
     CO_ASSIGN_OR_RETURN(lease.view, co_await MapView::load_snapshot(context_->maps, snapshot));
     co_return Status();
   }
-  CO_ASSIGN_OR_RETURN(lease.view,
-                      co_await MapView::load_head(context_->maps, export_name_.shard, map));
+  CO_ASSIGN_OR_RETURN(lease.view, co_await MapView::load_head(context_->maps, get_shard(), map));
   if (lease.view->get_epoch() != lease.epoch) {
     lease.end();
     co_return make_error(ErrorCode::kFenced, "epoch {} has been replaced", lease.epoch);
@@ -215,6 +221,12 @@ Task<Result<T>> Volume::read_view(Task<Result<T>> (MapView::*read)(uint64_t, uin
     Result<T> result = co_await (*lease->view.*read)(first_block, end_block);
     if (has_error(result, ErrorCode::kFenced)) {
       lease->end();
+    } else if (has_error(result, ErrorCode::kNotFound)) {
+      // A move drops a map without entries when it revokes the lease.
+      const uint64_t number = lease->session->request_confirmation();
+      while (!lease->is_ended && !lease->session->is_confirmation_finished(number)) {
+        co_await lease->session->wait_for_confirmation();
+      }
     }
     // Without a read lease, an error may only mean that the volume has been detached and deleted.
     if (result || (!lease->is_ended && lease->session->get_session().has_lease())) {

@@ -8,6 +8,7 @@
 #include "gateway/volume_reader.h"
 #include "gateway/write_path.h"
 #include "protocol/ownership.h"
+#include "protocol/volume_move.h"
 
 namespace caldera {
 
@@ -44,7 +45,7 @@ class Volume {
   MapContext& get_map_context() const { return context_->maps; }
   WritePath& get_write_path() const { return context_->write_path; }
   VolumeReader::Context& get_read_context() const { return context_->reads; }
-  ShardId get_shard() const { return export_name_.shard; }
+  ShardId get_shard() const { return location_.get_shard(); }
 
   // The shard's table as of the first open. The VolumeWriter adds this object's commits.
   WriteRecordTable& get_write_records() { return write_records_; }
@@ -112,6 +113,7 @@ class Volume {
 
   const VolumeContext* context_ = nullptr;
   ExportName export_name_;
+  AttachmentLocation location_{export_name_};
   std::string holder_token_;  // Lets the shard tell whether another holder came in between.
   Epoch opened_epoch_;        // Of the last response to an open.
   std::shared_ptr<AttachmentLease> lease_;

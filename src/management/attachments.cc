@@ -103,6 +103,7 @@ Result<proto::MoveAttachmentsRequest> make_move_request(const proto::Membership&
     proto::MoveAttachmentsRequest request;
     request.set_group(group);
     request.set_nbd_address(member.nbd_address());
+    request.set_is_pinned(true);
     return request;
   }
   return make_error(ErrorCode::kNotFound, "no gateway group has the member '{}'", gateway);
@@ -281,7 +282,8 @@ Task<Result<std::vector<Attachment>>> attach_targets(Context context, const Targ
         // The response to a repeated request names the gateway that the first attempt chose.
         RETURN_IF_ERROR(check_gateway_exists(gateways, result.gateway()));
         attachments[index].gateway = result.gateway();
-        attachments[index].id = AttachmentId(result.attachment());
+        attachments[index].id =
+            AttachmentId(qualify_identifier(targets[index].shard, result.attachment()));
         attachments[index].client = get_client_number(ClientId(result.client()));
         if (result.has_owner()) {
           attachments[index].owner = ClientId(result.owner());
@@ -295,11 +297,12 @@ Task<Result<std::vector<Attachment>>> attach_targets(Context context, const Targ
           attachments[index].failover_addresses =
               list_failover_addresses(gateways, result.gateway());
         }
-        attachments[index].uri =
-            format_uri(gateways.endpoints.at(result.gateway()),
-                       format_export_name({targets[index].shard, AttachmentId(result.attachment()),
-                                           result.secret(), ClientId(result.client())},
-                                          context.cluster.get_format_version()));
+        attachments[index].uri = format_uri(
+            gateways.endpoints.at(result.gateway()),
+            format_export_name(
+                get_original_name({targets[index].shard, AttachmentId(result.attachment()),
+                                   result.secret(), ClientId(result.client())}),
+                context.cluster.get_format_version()));
         return {};
       }));
   co_return attachments;

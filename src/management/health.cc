@@ -18,7 +18,8 @@ namespace {
 constexpr size_t kMaxListedNameCount = 12;
 
 void assess_metadata_groups(const ClusterReports& reports, ClusterStatus& status) {
-  status.shard_count = reports.shards.size() + reports.unavailable_shards.size();
+  status.shard_count = reports.shards.size() + reports.unavailable_shards.size() -
+                       reports.membership.removed_shards_size();
   status.is_metadata_available = reports.unavailable_shards.empty();
   if (!status.is_metadata_available) {
     add_problem(

@@ -13,17 +13,19 @@ constexpr Duration kDeletionCheckInterval = 5s;
 // Names are resolved once, so that a rename of a volume does not affect the export.
 struct LocatedSnapshot : ExportedSnapshot {
   Target target;
+  MapReference reference;  // A move between shards changes it, but not the identity.
 };
 
 Task<Result<LocatedSnapshot>> describe_snapshot(Context context, SnapshotName name, Target target) {
   const Targets targets{target};
   CO_ASSIGN_OR_RETURN(const auto snapshots, co_await get_snapshots(context, targets));
   const proto::SnapshotInfo& info = snapshots.front();
-  co_return LocatedSnapshot{
-      {name,
-       {info.volume(), info.reference().map(), info.reference().version(), info.created_at_ms()},
-       info.size_bytes()},
-      target};
+  const proto::MapReference& origin = info.has_origin() ? info.origin() : info.reference();
+  co_return LocatedSnapshot{{name,
+                             {info.volume(), origin.map(), origin.version(), info.created_at_ms()},
+                             info.size_bytes()},
+                            targets.front(),
+                            from_proto(info.reference())};
 }
 
 Task<Status> check_snapshot_exists(Context context, LocatedSnapshot expected) {
@@ -46,7 +48,8 @@ Task<Result<LocatedSnapshot>> locate_base(Context context, ExportedSnapshot base
   Target& target = volumes.begin()->second;
   target.name = format_snapshot_name({target.name, base.name.snapshot});
   target.id.set_snapshot(base.name.snapshot);
-  co_return LocatedSnapshot{std::move(base), target};
+  CO_ASSIGN_OR_RETURN(const auto current, co_await describe_snapshot(context, base.name, target));
+  co_return LocatedSnapshot{std::move(base), current.target, current.reference};
 }
 
 template <typename T>
@@ -59,9 +62,7 @@ Result<T> explain_missing_base(Result<T> result) {
 }
 
 Task<Result<MappedDisk>> load_disk(MapScanner& scanner, const LocatedSnapshot& snapshot) {
-  return scanner.load_version({snapshot.target.shard, MapId(snapshot.identity.map_id),
-                               Version(snapshot.identity.map_version)},
-                              snapshot.size_bytes);
+  return scanner.load_version(snapshot.reference, snapshot.size_bytes);
 }
 
 class SnapshotExport {

@@ -87,7 +87,8 @@ Json make_group_json(const GroupInfo& group) {
           {"leader", to_json_or_null(group.leader)},
           {"nodes", group.nodes},
           {"leaving_nodes", group.leaving_nodes},
-          {"settled", group.is_converged}};
+          {"settled", group.is_converged},
+          {"removed", group.is_removed}};
 }
 
 Json make_job_json(const JobInfo& job) {

@@ -1,5 +1,7 @@
 #include "management/map_scanner.h"
 
+#include <utility>
+
 #include "management/targets.h"
 
 namespace caldera::management {
@@ -18,10 +20,17 @@ MapScanner::MapScanner(Context context)
 Task<Result<MappedDisk>> MapScanner::load_snapshot(SnapshotName name) {
   CO_ASSIGN_OR_RETURN(const Targets targets,
                       co_await resolve_snapshots(context_.renew_deadline(), {name}));
-  CO_ASSIGN_OR_RETURN(const auto snapshots,
-                      co_await get_snapshots(context_.renew_deadline(), targets));
-  co_return co_await load_version(from_proto(snapshots.front().reference()),
-                                  snapshots.front().size_bytes());
+  // A move between shards may replace the reference before it is loaded.
+  for (MapReference failed_reference;;) {
+    CO_ASSIGN_OR_RETURN(const auto snapshots,
+                        co_await get_snapshots(context_.renew_deadline(), targets));
+    const MapReference reference = from_proto(snapshots.front().reference());
+    Result<MappedDisk> disk = co_await load_version(reference, snapshots.front().size_bytes());
+    if (!has_error(disk, ErrorCode::kNotFound) ||
+        std::exchange(failed_reference, reference) == reference) {
+      co_return disk;
+    }
+  }
 }
 
 Task<Result<MappedDisk>> MapScanner::load_version(MapReference reference, uint64_t size_bytes) {

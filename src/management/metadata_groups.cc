@@ -89,6 +89,7 @@ Task<std::vector<GroupInfo>> describe_groups(Context context, const proto::Membe
   for (const proto::GroupLayout& layout : membership.groups()) {
     GroupInfo& group = groups.emplace_back(format_group_name(layout.id()));
     group.is_converged = layout.is_converged();
+    group.is_removed = std::ranges::count(membership.removed_shards(), layout.id()) != 0;
     const size_t voter_count = get_voter_addresses(layout).size();
     for (const std::string& address : layout.replica_addresses()) {
       (group.nodes.size() < voter_count ? group.nodes : group.leaving_nodes)
@@ -265,11 +266,23 @@ Task<Status> add_shards(Context context, uint32_t shard_count) {
     co_return make_error(ErrorCode::kInvalidArgument, "the shard count is {}, expected 1 to {}",
                          shard_count, kMaxShardCount);
   }
-  co_return co_await change_layouts(context, [&](LayoutPlanner& planner, const auto&) -> Status {
-    if (const size_t count = planner.get_groups().size() - 1; shard_count < count) {
-      return make_error(ErrorCode::kConflict, "the cluster has {} shards, and cannot shrink to {}",
-                        count, shard_count);
-    }
+  CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_membership(context));
+  const uint32_t group_count = membership.groups_size() - 1;
+  const uint32_t active_count = group_count - membership.removed_shards_size();
+  if (shard_count < active_count) {
+    co_return make_error(
+        ErrorCode::kConflict,
+        "the cluster has {} shards, and cannot shrink to {}: use 'caldera metadata "
+        "remove-shard'",
+        active_count, shard_count);
+  }
+  for (uint32_t count = active_count; count < std::min(shard_count, group_count); ++count) {
+    proto::RemoveShardRequest request;
+    request.set_shard(membership.removed_shards(static_cast<int>(count - active_count)));
+    request.set_is_reinstated(true);
+    CO_RETURN_IF_ERROR(co_await call_cluster_group(context, methods::kRemoveShard, request));
+  }
+  co_return co_await change_layouts(context, [&](LayoutPlanner& planner, const auto&) {
     return planner.add_shards(shard_count);
   });
 }

@@ -16,6 +16,7 @@ struct GroupInfo {
   std::vector<std::string> nodes;     // The preferred leader first.
   std::vector<std::string> leaving_nodes;
   bool is_converged = false;
+  bool is_removed = false;
 };
 
 struct MetadataNodeInfo : MetadataNode {
@@ -39,7 +40,7 @@ Task<Status> move_metadata_replicas(Context context, std::string name,
 // Evens out replicas and leaders. If `voter_count` is not 0, first grows the groups to it.
 Task<Status> rebalance_metadata(Context context, uint32_t voter_count);
 
-// Adds shards until there are `shard_count`. kConflict: there are more.
+// Adds shards, the removed ones first, until there are `shard_count`. kConflict: there are more.
 Task<Status> add_shards(Context context, uint32_t shard_count);
 
 // Returns once every group has exactly its recorded voters.

@@ -10,6 +10,7 @@
 #include "protocol/cluster_management.pb.h"
 #include "protocol/request_id.h"
 #include "protocol/volume_methods.h"
+#include "protocol/volume_move.h"
 #include "runtime/retry.h"
 
 namespace caldera::management {
@@ -71,8 +72,9 @@ Task<Result<Response>> call_cluster_group(Context context, rpc::Method<Request, 
 
 // Gives `request` a new request identifier, if it is a change with that field.
 template <typename Request, typename Response>
-Task<Result<Response>> call_shard(Context context, ShardId shard,
-                                  rpc::Method<Request, Response> method, Request request) {
+Task<Result<Response>> call_shard_without_redirect(Context context, ShardId shard,
+                                                   rpc::Method<Request, Response> method,
+                                                   Request request) {
   if constexpr (requires { request.request_id(); }) {
     if (method.id != methods::kGetSnapshots.id) {
       CO_ASSIGN_OR_RETURN(*request.mutable_request_id(),
@@ -82,6 +84,27 @@ Task<Result<Response>> call_shard(Context context, ShardId shard,
   co_return co_await retry_while_busy(context.deadline, [&] {
     return context.cluster.call_shard(shard, method, request, context.get_retry_options());
   });
+}
+
+// The same, but it follows the volumes of `request` to another shard, and then changes `shard`.
+template <typename Request, typename Response>
+Task<Result<Response>> call_current_shard(Context context, ShardId& shard,
+                                          rpc::Method<Request, Response> method, Request request) {
+  while (true) {
+    auto response = co_await call_shard_without_redirect(context, shard, method, request);
+    const std::optional<Redirect> redirect =
+        response ? std::nullopt : find_redirect(response.error());
+    if (!redirect || get_time() >= context.deadline) {
+      co_return response;
+    }
+    shard = redirect->shard;
+  }
+}
+
+template <typename Request, typename Response>
+Task<Result<Response>> call_shard(Context context, ShardId shard,
+                                  rpc::Method<Request, Response> method, Request request) {
+  co_return co_await call_current_shard(context, shard, method, std::move(request));
 }
 
 // Runs `make_task(shard)` concurrently for every shard of a fresh cluster view.

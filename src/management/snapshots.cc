@@ -6,6 +6,7 @@
 #include <set>
 
 #include "management/object_ids.h"
+#include "management/shard_moves.h"
 #include "management/targets.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/snapshot_set.h"
@@ -66,13 +67,15 @@ Task<Result<proto::FindSnapshotSetResponse>> find_snapshot_set(Context context,
   proto::FindSnapshotSetRequest request;
   request.set_name(snapshot);
   proto::FindSnapshotSetResponse found;
-  CO_RETURN_IF_ERROR(co_await run_for_each_shard(context, [&](ShardId shard) {
+  const auto read_shard = [&](ShardId shard) {
     return read_pages(context, shard, methods::kFindSnapshotSet, request, [&](const auto& page) {
       if (found.volume().empty() || !page.gateway().empty()) {
         found = page;
       }
     });
-  }));
+  };
+  CO_RETURN_IF_ERROR(co_await read_between_moves(
+      context, [&] { return run_for_each_shard(context, read_shard); }));
   co_return found;
 }
 
@@ -213,8 +216,8 @@ Task<Result<std::vector<proto::VolumeGroup>>> find_partial_groups(
   co_return groups;
 }
 
-Task<Result<SnapshotSetProgress>> create_snapshot_set(Context context, const std::string& snapshot,
-                                                      bool is_resumed) {
+Task<Status> snapshot_all_shards(Context context, const std::string& snapshot, bool is_resumed,
+                                 SnapshotSetProgress& progress) {
   proto::CreateSnapshotSetRequest request;
   request.set_name(snapshot);
   request.set_created_at_ms(get_wall_time().time_since_epoch() / 1ms);
@@ -223,7 +226,6 @@ Task<Result<SnapshotSetProgress>> create_snapshot_set(Context context, const std
       co_await assign_request_id(context, {ShardId(), methods::kCreateSnapshotSet.id}));
   CO_ASSIGN_OR_RETURN(const auto all_groups,
                       co_await call_cluster_group(context, methods::kListVolumeGroups, {}));
-  SnapshotSetProgress progress;
   SnapshotSet set(context.cluster, context.get_retry_options(), request, all_groups, progress);
   if (is_resumed || context.is_repeated()) {
     CO_ASSIGN_OR_RETURN(auto groups, co_await find_partial_groups(context, all_groups, snapshot));
@@ -252,6 +254,15 @@ Task<Result<SnapshotSetProgress>> create_snapshot_set(Context context, const std
                          "all volumes have the snapshot, except in {} groups; {}",
                          progress.errors.size(), progress.errors.front());
   }
+  co_return Status();
+}
+
+Task<Result<SnapshotSetProgress>> create_snapshot_set(Context context, const std::string& snapshot,
+                                                      bool is_resumed) {
+  SnapshotSetProgress progress;
+  CO_RETURN_IF_ERROR(co_await run_with_moves_held(
+      context, snapshot_all_shards(context, snapshot, is_resumed, progress),
+      "repeat the request with 'resume' to take the missing snapshots"));
   co_return progress;
 }
 
@@ -279,12 +290,7 @@ Task<Status> list_shard_snapshots(Context context, ShardId shard, uint64_t volum
   co_return Status();
 }
 
-}  // namespace
-
-Task<Status> create_snapshots(Context context, std::vector<SnapshotName> names) {
-  CO_RETURN_IF_ERROR(validate_snapshot_names(names));
-  Attempt attempt;
-  CO_RETURN_IF_ERROR(co_await ensure_attempt(context, attempt));
+Task<Status> snapshot_named_volumes(Context context, std::vector<SnapshotName> names) {
   CO_ASSIGN_OR_RETURN(Targets targets, co_await resolve_snapshots(context, names));
   CO_RETURN_IF_ERROR(co_await check_snapshots_absent(context, targets));
   proto::VolumeGroupList groups;
@@ -301,6 +307,43 @@ Task<Status> create_snapshots(Context context, std::vector<SnapshotName> names) 
     tasks.push_back(create_batches(context, std::move(batches)));
   }
   co_return co_await run_all(std::move(tasks));
+}
+
+Task<Status> snapshot_atomically(Context context, std::vector<SnapshotName> names) {
+  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, std::move(names)));
+  if (spans_shards(targets)) {
+    proto::VolumeGroup group;
+    for (const Target& target : targets) {
+      if (target.id.snapshot() != targets.front().id.snapshot()) {
+        co_return make_error(
+            ErrorCode::kConflict,
+            "atomic snapshots in several shards need one name, but got '{}' and '{}'",
+            targets.front().name, target.name);
+      }
+      group.add_volumes(parse_snapshot_name(target.name)->volume);
+    }
+    co_return co_await create_snapshots_across_shards(context, group,
+                                                      targets.front().id.snapshot());
+  }
+  co_return co_await apply_to_targets(context, targets, methods::kCreateSnapshots,
+                                      make_create_request());
+}
+
+// A shard refuses an atomic request of which only some volumes have moved.
+Task<Status> keep_volumes_together(Context context, size_t volume_count, Task<Status> operation) {
+  return volume_count > 1 ? run_with_moves_held(context, std::move(operation), "")
+                          : std::move(operation);
+}
+
+}  // namespace
+
+Task<Status> create_snapshots(Context context, std::vector<SnapshotName> names) {
+  CO_RETURN_IF_ERROR(validate_snapshot_names(names));
+  Attempt attempt;
+  CO_RETURN_IF_ERROR(co_await ensure_attempt(context, attempt));
+  const size_t count = names.size();
+  co_return co_await keep_volumes_together(context, count,
+                                           snapshot_named_volumes(context, std::move(names)));
 }
 
 Task<Status> create_target_snapshot(Context context, Target target) {
@@ -328,23 +371,9 @@ Task<Status> create_atomic_snapshots(Context context, std::vector<SnapshotName> 
   CO_RETURN_IF_ERROR(validate_snapshot_names(names));
   Attempt attempt;
   CO_RETURN_IF_ERROR(co_await ensure_attempt(context, attempt));
-  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, std::move(names)));
-  if (spans_shards(targets)) {
-    proto::VolumeGroup group;
-    for (const Target& target : targets) {
-      if (target.id.snapshot() != targets.front().id.snapshot()) {
-        co_return make_error(
-            ErrorCode::kConflict,
-            "atomic snapshots in several shards need one name, but got '{}' and '{}'",
-            targets.front().name, target.name);
-      }
-      group.add_volumes(parse_snapshot_name(target.name)->volume);
-    }
-    co_return co_await create_snapshots_across_shards(context, group,
-                                                      targets.front().id.snapshot());
-  }
-  co_return co_await apply_to_targets(context, targets, methods::kCreateSnapshots,
-                                      make_create_request());
+  const size_t count = names.size();
+  co_return co_await keep_volumes_together(context, count,
+                                           snapshot_atomically(context, std::move(names)));
 }
 
 Task<Result<uint64_t>> create_snapshot_of_all_volumes(Context context, std::string snapshot) {
@@ -391,12 +420,14 @@ Task<Result<uint64_t>> delete_snapshot_of_all_volumes(Context context, std::stri
   request.set_name(snapshot);
   uint64_t deleted_count = 0;
   uint64_t attached_count = 0;
-  CO_RETURN_IF_ERROR(co_await run_in_shards_staggered(context, [&](ShardId shard) {
+  const auto delete_in_shard = [&](ShardId shard) {
     return read_pages(context, shard, methods::kDeleteSnapshotSet, request, [&](const auto& page) {
       deleted_count += page.deleted_count();
       attached_count += page.attached_count();
     });
-  }));
+  };
+  CO_RETURN_IF_ERROR(co_await run_with_moves_held(
+      context, run_in_shards_staggered(context, delete_in_shard), "repeat the request"));
   if (attached_count != 0) {
     co_return make_error(
         ErrorCode::kConflict,
@@ -414,8 +445,11 @@ Task<Result<std::vector<SnapshotInfo>>> list_snapshots(Context context,
     CO_RETURN_IF_ERROR(co_await list_shard_snapshots(context, targets.front().shard,
                                                      targets.front().id.volume(), snapshots));
   } else {
-    CO_RETURN_IF_ERROR(co_await run_for_each_shard(context, [&](ShardId shard) {
-      return list_shard_snapshots(context, shard, 0, snapshots);
+    CO_RETURN_IF_ERROR(co_await read_between_moves(context, [&] {
+      snapshots.clear();
+      return run_for_each_shard(context, [&](ShardId shard) {
+        return list_shard_snapshots(context, shard, 0, snapshots);
+      });
     }));
   }
   std::vector<SnapshotInfo> sorted;

@@ -27,11 +27,20 @@ Task<Status> locate_in_shard(Context context, ShardId shard, std::span<const uin
   for (const auto batch : split_into_batches(ids)) {
     proto::GetVolumesRequest request;
     request.mutable_volumes()->Add(batch.begin(), batch.end());
-    CO_ASSIGN_OR_RETURN(const auto response,
-                        co_await call_shard(context, shard, methods::kGetVolumes, request));
+    ShardId current_shard = shard;
+    auto result =
+        co_await call_current_shard(context, current_shard, methods::kGetVolumes, request);
+    // Only some of the volumes have left this shard.
+    if (has_error(result, kVolumeMoved) && batch.size() > 1) {
+      for (const auto half : split_into_batches(batch, (batch.size() + 1) / 2)) {
+        CO_RETURN_IF_ERROR(co_await locate_in_shard(context, shard, half, targets));
+      }
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(const auto response, std::move(result));
     for (int index = 0; index < request.volumes_size(); ++index) {
       if (from_item_status(response.statuses(index))) {
-        Target& target = targets[batch[index]] = {response.volumes(index).name(), shard};
+        Target& target = targets[batch[index]] = {response.volumes(index).name(), current_shard};
         target.id.set_volume(batch[index]);
       }
     }

@@ -12,8 +12,8 @@ namespace caldera::management {
 
 // A volume, or one of its snapshots.
 struct Target {
-  std::string name;  // VOLUME or VOLUME@SNAPSHOT.
-  ShardId shard;
+  std::string name;       // VOLUME or VOLUME@SNAPSHOT.
+  mutable ShardId shard;  // call_in_batches() updates it if the volume has moved.
   proto::Target id;
 };
 
@@ -73,9 +73,9 @@ Task<Status> apply_to_targets(Context context, const Targets& targets,
 namespace detail {
 
 template <typename Request, typename Response, typename AddItem, typename ReadItem>
-Task<Status> call_one_shard(Context context, ShardId shard, std::span<const size_t> indexes,
-                            rpc::Method<Request, Response> method, const Request& prototype,
-                            AddItem& add_item, ReadItem& read_item) {
+Task<Status> call_one_shard(Context context, const Targets& targets, ShardId shard,
+                            std::span<const size_t> indexes, rpc::Method<Request, Response> method,
+                            const Request& prototype, AddItem& add_item, ReadItem& read_item) {
   constexpr bool kIsAttach = std::is_same_v<Request, proto::AttachRequest>;
   for (const auto batch :
        split_into_batches(indexes, kIsAttach ? kMaxVolumeBatchSize : kMaxBatchSize)) {
@@ -83,8 +83,21 @@ Task<Status> call_one_shard(Context context, ShardId shard, std::span<const size
     for (const size_t index : batch) {
       add_item(request, index);
     }
-    CO_ASSIGN_OR_RETURN(Response response,
-                        co_await call_shard(context, shard, method, std::move(request)));
+    bool is_divisible = batch.size() > 1;
+    if constexpr (requires { request.is_atomic(); }) {
+      is_divisible &= !request.is_atomic();
+    }
+    ShardId current_shard = shard;
+    auto result = co_await call_current_shard(context, current_shard, method, std::move(request));
+    // Only some of the volumes have moved.
+    if (has_error(result, kVolumeMoved) && is_divisible) {
+      for (const auto half : split_into_batches(batch, (batch.size() + 1) / 2)) {
+        CO_RETURN_IF_ERROR(co_await call_one_shard(context, targets, shard, half, method, prototype,
+                                                   add_item, read_item));
+      }
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(Response response, std::move(result));
     // The volume groups have changed since another attempt sent this request.
     if constexpr (requires { response.statuses_size(); }) {
       if (std::cmp_not_equal(response.statuses_size(), batch.size())) {
@@ -95,6 +108,7 @@ Task<Status> call_one_shard(Context context, ShardId shard, std::span<const size
       }
     }
     for (size_t position = 0; position < batch.size(); ++position) {
+      targets[batch[position]].shard = current_shard;
       CO_RETURN_IF_ERROR(read_item(response, position, batch[position]));
     }
   }
@@ -114,8 +128,8 @@ Task<Status> call_in_batches(Context context, const Targets& targets,
   std::vector<Task<Status>> tasks;
   tasks.reserve(indexes_by_shard.size());
   for (const auto& [shard, indexes] : indexes_by_shard) {
-    tasks.push_back(
-        detail::call_one_shard(context, shard, indexes, method, prototype, add_item, read_item));
+    tasks.push_back(detail::call_one_shard(context, targets, shard, indexes, method, prototype,
+                                           add_item, read_item));
   }
   co_return co_await run_all(std::move(tasks));
 }

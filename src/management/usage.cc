@@ -2,12 +2,15 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <set>
+#include <span>
 
 #include "blockmap/map_measurement.h"
 #include "management/targets.h"
 #include "protocol/trash_name.h"
 #include "protocol/usage_methods.h"
+#include "protocol/volume_move.h"
 
 namespace caldera::management {
 namespace {
@@ -22,27 +25,51 @@ class UsageListing {
 
   void add_page(ShardId shard, const proto::ListUsageResponse& page) {
     for (const proto::MapUsage& map : page.maps()) {
-      std::optional<uint64_t> previous_version;
-      for (const proto::MapUsage::Row& row : map.rows()) {
-        const bool is_oldest = std::exchange(previous_version, row.version()) != row.version();
-        Usage usage = make_usage(shard, map, row);
-        if (is_selected_ && !is_selected_(usage.name)) {
-          continue;
-        }
-        if (is_oldest) {
-          indexes_.try_emplace({shard, MapId(map.map()), Version(row.version())}, rows_.size());
-        }
-        rows_.push_back(std::move(usage));
-      }
+      add_map(shard, map);
     }
     add_dependents(shard, page);
+  }
+
+  // take_rows() filters the rows without a volume, because a move may have left them.
+  void add_map(ShardId shard, const proto::MapUsage& map) {
+    std::optional<uint64_t> previous_version;
+    for (const proto::MapUsage::Row& row : map.rows()) {
+      const bool is_first = !previous_version;
+      const bool is_oldest = std::exchange(previous_version, row.version()) != row.version();
+      Usage usage = make_usage(shard, map, row);
+      const bool is_added = !is_selected_ || !usage.volume || is_selected_(usage.name);
+      if (is_first && is_qualified_identifier(map.pin_owner())) {
+        successors_.try_emplace(from_proto(map.parent()),
+                                is_added ? std::optional(rows_.size()) : std::nullopt);
+      }
+      if (!is_added) {
+        continue;
+      }
+      if (is_oldest) {
+        indexes_.try_emplace({shard, MapId(map.map()), Version(row.version())}, rows_.size());
+      }
+      rows_.push_back(std::move(usage));
+    }
+  }
+
+  // Returns the maps that moves have left, and that have no rows yet.
+  std::set<std::pair<ShardId, MapId>> list_missing_earlier_maps() const {
+    std::set<std::pair<ShardId, MapId>> maps;
+    for (const auto& [version, successor] : successors_) {
+      if (!version.is_severed() && !indexes_.contains(version)) {
+        maps.emplace(version.shard, version.map);
+      }
+    }
+    return maps;
   }
 
   void add_dependents(ShardId shard, const proto::ListUsageResponse& page) {
     for (const proto::MapUsage& map : page.maps()) {
       if (map.has_parent() && !map.rows().empty()) {
         const Usage row = make_usage(shard, map, *map.rows().rbegin());
-        dependents_[from_proto(map.parent())].insert(row.volume.value_or(row.name));
+        if (!is_qualified_identifier(map.pin_owner())) {
+          dependents_[from_proto(map.parent())].insert(row.volume.value_or(row.name));
+        }
         pin_owners_.insert(map.pin_owner());
       }
     }
@@ -56,9 +83,13 @@ class UsageListing {
         rows_[position->second].dependents.assign(names.begin(), names.end());
       }
     }
+    const std::map<size_t, std::optional<size_t>> merged_rows = merge_earlier_rows();
     std::multimap<std::optional<std::string>, Usage*> rows_by_volume;
-    for (Usage& row : rows_) {
-      rows_by_volume.emplace(row.volume, &row);
+    for (size_t index = 0; index < rows_.size(); ++index) {
+      Usage& row = rows_[index];
+      if (!merged_rows.contains(index) && (row.volume || !is_selected_ || is_selected_(row.name))) {
+        rows_by_volume.emplace(row.volume, &row);
+      }
     }
     std::vector<Usage> sorted;
     sorted.reserve(rows_.size());
@@ -69,6 +100,31 @@ class UsageListing {
   }
 
  private:
+  // Adds each version that a move has left to the snapshot or volume that continues it. Returns the
+  // index of the successor of each such row.
+  std::map<size_t, std::optional<size_t>> merge_earlier_rows() {
+    std::map<size_t, std::optional<size_t>> merged_rows;
+    for (const auto& [version, successor] : successors_) {
+      if (const auto row = indexes_.find(version);
+          row != indexes_.end() && !rows_[row->second].volume) {
+        merged_rows[row->second] = successor;
+      }
+    }
+    for (auto [index, owner] : merged_rows) {
+      while (owner && merged_rows.contains(*owner)) {
+        owner = merged_rows.at(*owner);
+      }
+      if (owner) {
+        Usage& row = rows_[*owner];
+        row.figures.used_bytes += rows_[index].figures.used_bytes;
+        row.figures.is_current &= rows_[index].figures.is_current;
+        row.dependents.insert(row.dependents.end(), rows_[index].dependents.begin(),
+                              rows_[index].dependents.end());
+      }
+    }
+    return merged_rows;
+  }
+
   static Usage make_usage(ShardId shard, const proto::MapUsage& map,
                           const proto::MapUsage::Row& row) {
     const std::string& volume = map.volume_name();
@@ -86,6 +142,8 @@ class UsageListing {
   std::vector<Usage> rows_;
   std::map<MapReference, size_t> indexes_;  // Of the oldest row of each version.
   std::map<MapReference, std::set<std::string>> dependents_;
+  // For each version that a move has pinned: the oldest row of its child, if that is selected.
+  std::map<MapReference, std::optional<size_t>> successors_;
   HashSet<uint64_t> pin_owners_;  // Of the maps in `dependents_`.
 };
 
@@ -142,15 +200,75 @@ Task<Status> load_dependents(Context context, ShardId volume_shard,
   co_return Status();
 }
 
+// Adds the maps that the moves of the listed volume have left.
+Task<Status> load_earlier_maps(Context context, UsageListing& listing) {
+  std::set<std::pair<ShardId, MapId>> requested_maps;
+  proto::ListUsageRequest request;
+  request.set_lists_maps_without_volume(true);
+  while (true) {
+    std::map<ShardId, std::set<MapId>> missing_maps;
+    for (const auto& [shard, map] : listing.list_missing_earlier_maps()) {
+      if (requested_maps.emplace(shard, map).second) {
+        missing_maps[shard].insert(map);
+      }
+    }
+    if (missing_maps.empty()) {
+      co_return Status();
+    }
+    for (const auto& entry : missing_maps) {
+      const auto add_page = [&](const proto::ListUsageResponse& page) {
+        for (const proto::MapUsage& map : page.maps()) {
+          if (entry.second.contains(MapId(map.map()))) {
+            listing.add_map(entry.first, map);
+          }
+        }
+      };
+      CO_RETURN_IF_ERROR(
+          co_await read_pages(context, entry.first, methods::kListUsage, request, add_page));
+    }
+  }
+}
+
+// `rows` is sorted by volume.
+void set_used_bytes(std::span<const Usage> rows, VolumeInfo& volume) {
+  const auto own_rows =
+      std::ranges::equal_range(rows, std::optional(volume.name), {}, &Usage::volume);
+  volume.usage.is_current &= !own_rows.empty();
+  volume.snapshot_used_bytes = 0;
+  for (const Usage& row : own_rows) {
+    volume.usage.is_current &= row.figures.is_current;
+    if (row.name == volume.name) {
+      volume.usage.used_bytes = row.figures.used_bytes;
+    } else {
+      volume.snapshot_used_bytes += row.figures.used_bytes;
+    }
+  }
+}
+
+Task<Status> add_earlier_usage(Context context, VolumeInfo& volume) {
+  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, {volume.name}));
+  ShardId shard = targets.front().shard;
+  proto::ListUsageRequest request;
+  request.set_volume(targets.front().id.volume());
+  CO_ASSIGN_OR_RETURN(const auto page,
+                      co_await call_current_shard(context, shard, methods::kListUsage, request));
+  UsageListing listing;
+  listing.add_page(shard, page);
+  CO_RETURN_IF_ERROR(co_await load_earlier_maps(context, listing));
+  set_used_bytes(listing.take_rows(), volume);
+  co_return Status();
+}
+
 // Returns the shard of `volume` and its current figures.
 Task<Result<std::pair<ShardId, proto::ListUsageResponse>>> measure_volume(Context context,
                                                                           std::string volume) {
   const RenewableContext steps(context);
   CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, {volume}));
-  const ShardId shard = targets.front().shard;
+  ShardId shard = targets.front().shard;
   proto::ListUsageRequest request;
   request.set_volume(targets.front().id.volume());
-  CO_ASSIGN_OR_RETURN(auto page, co_await call_shard(context, shard, methods::kListUsage, request));
+  CO_ASSIGN_OR_RETURN(auto page,
+                      co_await call_current_shard(context, shard, methods::kListUsage, request));
   ObjectIo io(context.cluster);
   for (const proto::MapUsage& map : page.maps()) {
     if (!map.job().measurements().empty()) {
@@ -160,8 +278,8 @@ Task<Result<std::pair<ShardId, proto::ListUsageResponse>>> measure_volume(Contex
       }
     }
   }
-  CO_ASSIGN_OR_RETURN(
-      page, co_await call_shard(steps.renew_deadline(), shard, methods::kListUsage, request));
+  CO_ASSIGN_OR_RETURN(page, co_await call_shard_without_redirect(steps.renew_deadline(), shard,
+                                                                 methods::kListUsage, request));
   co_return std::pair(shard, std::move(page));
 }
 
@@ -174,7 +292,10 @@ Task<Result<std::vector<Usage>>> list_usage(Context context, std::string volume)
   UsageListing listing;
   listing.add_page(volume_shard, page);
   CO_RETURN_IF_ERROR(co_await load_dependents(steps.renew_deadline(), volume_shard, page, listing));
-  co_return listing.take_rows();
+  CO_RETURN_IF_ERROR(co_await load_earlier_maps(steps.renew_deadline(), listing));
+  std::vector<Usage> rows = listing.take_rows();
+  std::erase_if(rows, [](const Usage& row) { return !row.volume; });
+  co_return rows;
 }
 
 Task<Result<std::vector<Usage>>> list_cluster_usage(Context context, UsageFilter is_selected) {
@@ -201,13 +322,34 @@ UsageTotal sum_usage(const std::vector<Usage>& rows) {
 
 Task<Result<VolumeInfo>> describe_volume(Context context, std::string name) {
   CO_ASSIGN_OR_RETURN(VolumeInfo volume, co_await get_volume_info(context, name));
-  if (volume.usage.is_current || volume.stored_bytes > kMaxPromptlyMeasuredBytes ||
-      context.cluster.get_format_version() < kFormatVersion2) {
-    co_return volume;
+  const auto get_step_deadline = [&] {
+    return get_time() + std::min(kPromptMeasurementTimeout, (context.deadline - get_time()) / 2);
+  };
+  if (!volume.usage.is_current && volume.stored_bytes <= kMaxPromptlyMeasuredBytes &&
+      context.cluster.get_format_version() >= kFormatVersion2) {
+    (void)co_await run_until_deadline(measure_volume(context, name), get_step_deadline());
+    CO_ASSIGN_OR_RETURN(volume, co_await get_volume_info(context, name));
   }
-  const Duration timeout = std::min(kPromptMeasurementTimeout, (context.deadline - get_time()) / 2);
-  (void)co_await run_until_deadline(measure_volume(context, name), get_time() + timeout);
-  co_return co_await get_volume_info(context, name);
+  // The description does not depend on the volume's earlier shards.
+  if (volume.has_earlier_maps) {
+    const auto status =
+        co_await run_until_deadline(add_earlier_usage(context, volume), get_step_deadline());
+    volume.usage.is_current &= status && *status;
+  }
+  co_return volume;
+}
+
+Task<Result<std::vector<VolumeInfo>>> describe_volumes(Context context) {
+  CO_ASSIGN_OR_RETURN(std::vector<VolumeInfo> volumes, co_await list_volumes(context));
+  if (std::ranges::any_of(volumes, &VolumeInfo::has_earlier_maps)) {
+    CO_ASSIGN_OR_RETURN(const std::vector<Usage> rows, co_await list_cluster_usage(context));
+    for (VolumeInfo& volume : volumes) {
+      if (volume.has_earlier_maps) {
+        set_used_bytes(rows, volume);
+      }
+    }
+  }
+  co_return volumes;
 }
 
 }  // namespace caldera::management

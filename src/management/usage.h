@@ -44,4 +44,7 @@ UsageTotal sum_usage(const std::vector<Usage>& rows);
 // As get_volume_info(), but first measures a small volume whose usage is not current.
 Task<Result<VolumeInfo>> describe_volume(Context context, std::string name);
 
+// As list_volumes(), with the used bytes that moves have left in other shards.
+Task<Result<std::vector<VolumeInfo>>> describe_volumes(Context context);
+
 }  // namespace caldera::management

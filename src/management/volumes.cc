@@ -6,6 +6,7 @@
 #include "management/object_ids.h"
 #include "management/schedules.h"
 #include "management/shard_affinity.h"
+#include "management/shard_moves.h"
 #include "management/targets.h"
 #include "management/volume_changes.h"
 #include "protocol/trash_name.h"
@@ -45,6 +46,7 @@ VolumeInfo make_volume_info(const proto::VolumeInfo& message, ShardId shard) {
       .is_protected = message.is_protected(),
       .usage = make_usage_figures(message.usage()),
       .snapshot_used_bytes = message.snapshot_used_bytes(),
+      .has_earlier_maps = message.has_earlier_maps(),
       .clients = make_client_list(message.clients()),
       .attachment = AttachmentId(message.attachment()),
       .unflattened_bytes = message.unflattened_bytes(),
@@ -95,6 +97,7 @@ Task<Result<proto::ChangeVolumesRequest>> make_request_for_shard(Context context
     CO_ASSIGN_OR_RETURN(const Targets targets,
                         co_await resolve_volumes(context, {*options.neighbor}));
     request.set_shard(targets.front().shard.value);
+    request.set_is_pinned(context.cluster.get_format_version() >= kFormatVersion4);
   }
   co_return request;
 }
@@ -284,12 +287,16 @@ Task<Result<std::vector<VolumeInfo>>> list_volumes(Context context) {
 
 Task<Result<std::vector<VolumeInfo>>> list_volumes_with_trash(Context context) {
   std::vector<VolumeInfo> volumes;
-  CO_RETURN_IF_ERROR(co_await run_for_each_shard(context, [&](ShardId shard) {
+  const auto read_shard = [&](ShardId shard) {
     return read_pages(context, shard, methods::kListVolumes, {}, [&, shard](const auto& page) {
       for (const proto::VolumeInfo& volume : page.volumes()) {
         volumes.push_back(make_volume_info(volume, shard));
       }
     });
+  };
+  CO_RETURN_IF_ERROR(co_await read_between_moves(context, [&] {
+    volumes.clear();
+    return run_for_each_shard(context, read_shard);
   }));
   std::ranges::sort(volumes, {}, &VolumeInfo::name);
   co_return volumes;

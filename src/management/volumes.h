@@ -58,6 +58,8 @@ struct VolumeInfo {
   bool is_protected = false;
   UsageFigures usage;  // As last measured. `is_current` also covers the snapshots.
   uint64_t snapshot_used_bytes = 0;
+  // After a move between shards. The two figures above then need the functions of usage.h.
+  bool has_earlier_maps = false;
   std::vector<ClientInfo> clients;
   AttachmentId attachment;
   uint64_t unflattened_bytes = 0;  // The addresses that its flattenings have yet to pass.

@@ -3,6 +3,8 @@
 #include <functional>
 
 #include "metadata/recovery/recovery_methods.h"
+#include "metadata/shard/move_methods.h"
+#include "metadata/shard/moved_volumes.h"
 #include "metadata/shard/queries.h"
 #include "metadata/shard/shard.h"
 #include "metadata/shard/usage_queries.h"
@@ -36,7 +38,7 @@ constexpr std::array kInspectionMethods{methods::kFindGarbage.id, methods::kGetS
 constexpr std::array kDataChangeMethods{
     methods::kCreateSnapshots.id, methods::kCreateSnapshotSet.id, methods::kProtectVolumes.id,
     methods::kRenameVolumes.id,   methods::kResizeVolumes.id,     methods::kResolveSnapshots.id,
-    methods::kRollbackVolumes.id, methods::kWaitForWitnesses.id};
+    methods::kRollbackVolumes.id, methods::kWaitForWitnesses.id,  methods::kImportVolumes.id};
 
 // The other management changes. They must succeed without storage nodes.
 constexpr std::array kOtherChangeMethods{
@@ -96,10 +98,62 @@ Task<Result<Response>> reject_request(std::unexpected<Error> error) {
   co_return error;
 }
 
+template <typename Response>
+Task<Result<Response>> redirect_if_moved(Shard& shard, Task<Result<Response>> handler,
+                                         std::vector<VolumeId> volumes) {
+  Result<Response> response = co_await handler;
+  if (has_error(response, kVolumeMoved)) {
+    co_return std::unexpected(co_await shard.redirect_request(std::move(volumes)));
+  }
+  co_return response;
+}
+
+// The handler treats an attachment that has left the shard as a detached one.
+template <typename Response>
+Task<Result<Response>> redirect_if_moved(Shard& shard, Task<Result<Response>> handler,
+                                         AttachmentId attachment) {
+  Result<Response> response = co_await handler;
+  const VolumeId* const volume = shard.get_state().moved_attachments.find(attachment);
+  if (volume == nullptr) {
+    co_return response;
+  }
+  // A gateway releases no lease while its open is unanswered, and the move waits for that release.
+  if constexpr (std::same_as<Response, proto::OpenAttachmentResponse>) {
+    if (response) {
+      co_return response;
+    }
+    if (!shard.get_state().is_drained(*volume)) {
+      co_return make_error(ErrorCode::kBusy, "a lease on the moved volume {} is not yet released",
+                           *volume);
+    }
+  }
+  std::vector<VolumeId> volumes{*volume};
+  co_return std::unexpected(co_await shard.redirect_request(std::move(volumes)));
+}
+
+// Runs `handler`, and redirects `request` if what it names has moved to another shard.
+template <typename Response, typename Request, typename Handler>
+Task<Result<Response>> call_handler(const Handler& handler, Shard& shard, Request request) {
+  const auto call_with_redirect = [&](auto subject) {
+    return redirect_if_moved<Response>(shard, std::invoke(handler, shard, std::move(request)),
+                                       std::move(subject));
+  };
+  if constexpr (VolumeRequest<Request>) {
+    return call_with_redirect(list_named_volumes(request));
+  } else if constexpr (std::same_as<Request, proto::OpenAttachmentRequest>) {
+    return call_with_redirect(AttachmentId(request.attachment()));
+  } else if constexpr (std::same_as<Request, proto::HolderRequest>) {
+    return call_with_redirect(AttachmentId(request.sender().attachment()));
+  } else {
+    return std::invoke(handler, shard, std::move(request));
+  }
+}
+
 template <typename Response, typename Request, typename Query>
 Task<Result<Response>> run_query(ShardReplica& replica, Request request, Query query,
                                  size_t page_size) {
   CO_RETURN_IF_ERROR(co_await replica.get_group().read_barrier());
+  CO_RETURN_IF_ERROR(check_volumes_present(replica.get_state(), request));
   if constexpr (std::invocable<Query, const ShardState&, const Request&, size_t>) {
     co_return query(replica.get_state(), request, page_size);
   } else {
@@ -225,7 +279,7 @@ void ShardServer::route_method(rpc::Method<Request, Response> method, Handler ha
         if constexpr (requires { request.defers_witness_wait(); }) {
           request.clear_defers_witness_wait();  // It is no part of the log entry.
         }
-        Task<Result<Response>> task = std::invoke(handler, **shard, std::move(request));
+        Task<Result<Response>> task = call_handler<Response>(handler, **shard, std::move(request));
         return requirement ? answer_when_witnessed(**shard, std::move(task), *requirement)
                            : std::move(task);
       });
@@ -328,6 +382,10 @@ void ShardServer::register_management_methods() {
   route_method(methods::kHandOver, &Shard::hand_over);
   route_method(methods::kRevokeClient, &Shard::revoke_client);
   route_command(methods::kMoveAttachments, commands::kMoveAttachments);
+  route_method(methods::kExportVolumes, &Shard::export_volumes);
+  route_method(methods::kImportVolumes, &Shard::import_volumes);
+  route_method(methods::kFenceMoves, &Shard::fence_moves);
+  route_command(methods::kFlattenChildren, commands::kFlattenChildren);
   route_method(methods::kGetShardStatistics, &Shard::get_statistics);
   route_query(methods::kListMaps, queries::list_maps);
   route_command(methods::kRetireNodes, commands::kRetireNodes);

@@ -8,6 +8,7 @@
 #include "base/counters.h"
 #include "base/log.h"
 #include "protocol/backup_job_methods.h"
+#include "protocol/redirected_calls.h"
 #include "runtime/future.h"
 
 namespace caldera {
@@ -163,7 +164,7 @@ class BackupRunner {
     record.set_volume(job.volume());
     record.mutable_snapshot()->set_name(job.snapshot());
     record.mutable_snapshot()->set_created_at_ms(source->get_description().created_at_ms());
-    CO_RETURN_IF_ERROR(co_await cluster_.call_shard(shard, methods::kRecordBackup, record,
+    CO_RETURN_IF_ERROR(co_await call_with_redirects(cluster_, shard, methods::kRecordBackup, record,
                                                     {.deadline = get_time() + kReadTimeout}));
     co_return Status();
   }

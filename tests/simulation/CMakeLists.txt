@@ -12,6 +12,7 @@ if(CMAKE_BUILD_TYPE STREQUAL "Release")
       log.raft_log_repairing log.raft_replica_discarded operation.metadata_change
       node.exit_after_failed_write node.metadata_disk_damaged node.storage_disk_damaged
       log.NBD_connection_forwarded operation.atomic_snapshot operation.diff
+      operation.move_to_shard operation.remove_shard
       operation.limit operation.move operation.rename rpc.flatten.conflict rpc.flatten.ok
       operation.drain process.journal_hedges rpc.commit.session_closed rpc.compact.conflict
       rpc.compact.ok rpc.destage.fenced rpc.read.not_found rpc.repair.ok operation.cancel_drain

@@ -217,6 +217,8 @@ Scenario draw_scenario(uint64_t seed) {
     scenario.cluster.metadata.shard.lease_duration = ShardOptions().lease_duration;
   }
   scenario.workload.has_guests = random.draw_bool(0.5);
+  scenario.workload.moves_volumes =
+      scenario.cluster.metadata.initial_shard_count > 1 && random.draw_bool(0.5);
   return scenario;
 }
 
@@ -225,13 +227,13 @@ std::string format_scenario(const Scenario& scenario) {
   return fmt::format(
       "storage_nodes={} racks={} metadata_nodes={} shards={} disk_size_mib={} range_blocks={} "
       "volume_blocks={} fills_cluster={} drains_node={} rounds={} gateway_threads={} "
-      "format_version={} fault_limit={} faults={}",
+      "format_version={} moves_volumes={} fault_limit={} faults={}",
       cluster.storage_node_count, cluster.rack_count, cluster.metadata_node_count,
       cluster.metadata.initial_shard_count, cluster.disk.size / kMiB,
       cluster.metadata.shard.max_range_block_count, scenario.workload.volume_block_count,
       scenario.workload.fills_cluster, scenario.workload.drains_node, scenario.round_count,
       cluster.gateway_threads.count, cluster.metadata.cluster.initial_format_version,
-      std::to_underlying(scenario.faults.limit),
+      scenario.workload.moves_volumes, std::to_underlying(scenario.faults.limit),
       fmt::join(std::views::keys(scenario.faults.weights), ","));
 }
 

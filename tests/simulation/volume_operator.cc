@@ -122,7 +122,8 @@ Task<Status> VolumeOperator::verify_progress() {
   const management::Context context = context_.cluster.make_context();
   CO_RETURN_IF_ERROR(co_await management::wait_until_flattened(context, {name_}));
   CO_ASSIGN_OR_RETURN(const auto volume, co_await management::get_volume_info(context, name_));
-  if (is_flattening_requested_ && volume.chain_depth != 0) {
+  // A moved volume inherits from its previous shard, or from its own snapshots.
+  if (is_flattening_requested_ && volume.chain_depth != 0 && !context_.options.moves_volumes) {
     co_return make_error(ErrorCode::kCorrupt, "chain_depth={} after flattening",
                          volume.chain_depth);
   }

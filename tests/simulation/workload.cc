@@ -6,6 +6,7 @@
 #include "simulation/nbd_requests.h"
 #include "simulation/node_operations.h"
 #include "simulation/random_choice.h"
+#include "simulation/shard_operator.h"
 
 namespace caldera::simulation {
 namespace {
@@ -55,6 +56,9 @@ void Workload::start() {
   }
   if (context_.options.has_disk_pair) {
     spawn_checked("disk pair", operate_disk_pair());
+  }
+  if (context_.options.moves_volumes) {
+    spawn_checked("shards", operate_shards());
   }
   if (context_.options.has_guests) {
     guests_.emplace(context_, make_volume_name()).start();
@@ -151,6 +155,14 @@ Task<Status> Workload::operate_disk_pair() {
   }
   writer.cancel_all();
   co_return co_await disks.delete_volumes();
+}
+
+Task<Status> Workload::operate_shards() {
+  ShardOperator shards(context_);
+  while (co_await wait_for_next_operation(context_.options.max_operation_interval)) {
+    CO_RETURN_IF_ERROR(co_await shards.run_random_operation());
+  }
+  co_return Status();
 }
 
 Task<Status> Workload::delete_guest_volume() {

@@ -49,6 +49,7 @@ class Workload {
   Task<Status> operate_volume(VolumePosition volume);
   Task<Status> add_clone(VolumeOperator& source);
   Task<Status> operate_disk_pair();
+  Task<Status> operate_shards();
   Task<Status> delete_guest_volume();
   Task<Status> fill_cluster();
   Task<Status> drain_node();

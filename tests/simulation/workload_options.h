@@ -30,6 +30,7 @@ struct WorkloadOptions {
   bool has_disk_pair = false;  // See DiskPair.
   bool has_guests = false;     // See GuestOperator.
   bool drains_node = false;
+  bool moves_volumes = false;  // See ShardOperator.
 };
 
 }  // namespace caldera::simulation

@@ -13,6 +13,7 @@
 #include "management/requests.h"
 #include "os/files.h"
 #include "protocol/client_tag.h"
+#include "protocol/volume_move.h"
 #include "relay/mapped_device.h"
 
 namespace caldera::cli {
@@ -107,7 +108,9 @@ Status revoke_client(const GlobalOptions& options, const MappedDevice& device) {
   const ClientId client = get_client_number(export_name.client);
   const Status status =
       info ? run_operation(options, management::revoke_volume_client, get_volume_name(*info),
-                           management::ClientReference(client, export_name.attachment),
+                           management::ClientReference(
+                               client, AttachmentId(qualify_identifier(
+                                           export_name.shard, export_name.attachment.value))),
                            /*is_forced=*/true)
            : std::unexpected(info.error());
   if (!status) {

@@ -3,6 +3,7 @@
 #include "cli/commands/reports.h"
 #include "management/metadata_groups.h"
 #include "management/recovery/quorum_diagnosis.h"
+#include "management/shard_moves.h"
 
 namespace caldera::cli {
 namespace {
@@ -12,6 +13,8 @@ using management::MetadataNodeInfo;
 
 // A new replica receives the whole state of its group.
 constexpr Duration kMoveTimeout = 1h;
+// The removal of a shard copies its data.
+constexpr Duration kRemovalTimeout = std::chrono::days(30);
 
 struct Arguments {
   std::string name;
@@ -29,7 +32,8 @@ TableRow make_node_row(const MetadataNodeInfo& node) {
 }
 
 TableRow make_group_row(const GroupInfo& group) {
-  return {group.name, group.is_converged ? "settled" : "changing", group.leader.value_or("-"),
+  const std::string settled_state = group.is_removed ? "removed" : "settled";
+  return {group.name, group.is_converged ? settled_state : "changing", group.leader.value_or("-"),
           fmt::to_string(fmt::join(group.nodes, ",")),
           group.leaving_nodes.empty() ? "-" : fmt::to_string(fmt::join(group.leaving_nodes, ","))};
 }
@@ -85,6 +89,17 @@ Status run_add_shards(const GlobalOptions& options, const Arguments& arguments) 
   return run_change(options, arguments, management::add_shards, arguments.shard_count);
 }
 
+Status run_remove_shard(const GlobalOptions& options, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const ShardId shard, management::parse_shard_name(arguments.name));
+  RETURN_IF_ERROR(run_operation(options, management::remove_shard, shard));
+  if (arguments.waits_until_converged) {
+    print_notice("Waiting until the other shards have its volumes and their data");
+    RETURN_IF_ERROR(run_operation_for(options.get_timeout(kRemovalTimeout), options,
+                                      management::wait_until_shard_empty, shard));
+  }
+  return run_groups(options);
+}
+
 Status run_declare_lost(const GlobalOptions& options, const Arguments& arguments) {
   RETURN_IF_ERROR(confirm_action(
       fmt::format("discard any acknowledged write that only the metadata nodes at {} hold",
@@ -97,7 +112,7 @@ Status run_declare_lost(const GlobalOptions& options, const Arguments& arguments
 }  // namespace
 
 void add_metadata_commands(Command& program) {
-  Command group = program.add_group("metadata", "Move metadata replicas, and add shards");
+  Command group = program.add_group("metadata", "Move metadata replicas, and add or remove shards");
   Arguments& arguments = group.make_arguments<Arguments>();
   const auto add_change = [&](const std::string& name, const std::string& description,
                               auto action) {
@@ -119,6 +134,9 @@ void add_metadata_commands(Command& program) {
   add_change("add-shards", "Add shards for new volumes", run_add_shards)
       .add_count("--total", arguments.shard_count, "The number of shards afterwards", 1,
                  kMaxShardCount, Presence::kRequired);
+  add_change("remove-shard", "Move the volumes and the data of a shard to the others",
+             run_remove_shard)
+      .add_text("SHARD", arguments.name, "The shard, as N or shard-N");
   group
       .add_command("declare-lost", "Stop waiting for nodes that did not survive a power loss",
                    run_declare_lost, arguments)

@@ -5,6 +5,8 @@
 #include "management/attachments.h"
 #include "management/flatten.h"
 #include "management/object_ids.h"
+#include "management/shard_moves.h"
+#include "management/usage.h"
 #include "management/volumes.h"
 
 namespace caldera::cli {
@@ -16,12 +18,14 @@ using management::VolumeInfo;
 
 // The duration of a flattening grows with the inherited data.
 constexpr Duration kFlattenTimeout = std::chrono::days(30);
+// A shard moves some hundred volumes in a second.
+constexpr Duration kShardMoveTimeout = 10min;
 
 struct Arguments {
   std::vector<std::string> names;
   std::string name;
   std::string source;
-  std::string gateway;
+  std::optional<std::string> gateway;
   uint64_t size_bytes = 0;
   management::CreationOptions creation;
   std::vector<std::string> labels;
@@ -31,7 +35,9 @@ struct Arguments {
   bool clones_current_contents = false;
   bool may_leave_schedules = false;
   bool is_confirmed = false;
-  bool waits_until_flattened = false;
+  bool waits_until_finished = false;
+  std::optional<std::string> destination_shard;
+  bool is_unpinned = false;
 };
 
 std::string format_limits(const management::VolumeLimits& limits) {
@@ -112,14 +118,25 @@ Status run_create(const GlobalOptions& options, const Arguments& arguments) {
 }
 
 Status run_move(const GlobalOptions& options, const Arguments& arguments) {
-  RETURN_IF_ERROR(
-      run_operation(options, management::move_volumes, arguments.names, arguments.gateway));
+  if (arguments.gateway.has_value() == arguments.destination_shard.has_value()) {
+    return make_error(ErrorCode::kInvalidArgument, "give either --gateway or --shard");
+  }
+  if (arguments.gateway) {
+    RETURN_IF_ERROR(
+        run_operation(options, management::move_volumes, arguments.names, *arguments.gateway));
+  } else {
+    ASSIGN_OR_RETURN(const ShardId shard,
+                     management::parse_shard_name(arguments.destination_shard.value()));
+    RETURN_IF_ERROR(run_operation_for(options.get_timeout(kShardMoveTimeout), options,
+                                      management::move_volumes_to_shard, arguments.names, shard,
+                                      !arguments.is_unpinned));
+  }
   print_change(options, "Moved", "volume", arguments.names);
   return {};
 }
 
 Status run_list(const GlobalOptions& options, const Arguments& arguments) {
-  ASSIGN_OR_RETURN(auto volumes, run_operation(options, management::list_volumes));
+  ASSIGN_OR_RETURN(auto volumes, run_operation(options, management::describe_volumes));
   if (arguments.label_selector) {
     management::select_by_label(volumes, *arguments.label_selector);
   }
@@ -207,11 +224,11 @@ Status run_label(const GlobalOptions& options, const Arguments& arguments) {
 
 Status run_flatten(const GlobalOptions& options, const Arguments& arguments) {
   RETURN_IF_ERROR(run_operation(options, management::start_flattening, arguments.names));
-  if (arguments.waits_until_flattened) {
+  if (arguments.waits_until_finished) {
     RETURN_IF_ERROR(run_operation_for(options.get_timeout(kFlattenTimeout), options,
                                       management::wait_until_flattened, arguments.names));
   }
-  print_change(options, arguments.waits_until_flattened ? "Flattened" : "Started to flatten",
+  print_change(options, arguments.waits_until_finished ? "Flattened" : "Started to flatten",
                "volume", arguments.names);
   return {};
 }
@@ -260,9 +277,14 @@ void add_volume_commands(Command& program) {
       .add_repeated_text("--label", arguments.labels, label_description);
   add_volume_attachment_commands(group);
   add_volume_device_commands(group);
-  group.add_command("move", "Move volumes within their gateway group", run_move, arguments)
+  group.add_command("move", "Move volumes to another gateway or shard", run_move, arguments)
       .add_text_list("NAME", arguments.names, "The volumes")
-      .add_text("--gateway", arguments.gateway, "The member that is to serve them");
+      .add_optional_text("--gateway", arguments.gateway, "The gateway that is to serve them")
+      .add_optional_text("--shard", arguments.destination_shard,
+                         "The shard that is to hold them, as N or shard-N")
+      .add_flag("--no-pin", arguments.is_unpinned, "With --shard: let the balancer move them again")
+      .add_flag("--wait", arguments.waits_until_finished,
+                "Has no effect: the command always waits");
   group.add_command("list", "List all volumes", run_list, arguments)
       .add_optional_text("--label", arguments.label_selector, "Only those with KEY, or KEY=VALUE");
   group.add_command("info", "Describe a volume", run_info, arguments)
@@ -296,7 +318,7 @@ void add_volume_commands(Command& program) {
       .add_repeated_text("--label", arguments.labels, label_description);
   group.add_command("flatten", "Copy the data that volumes inherit", run_flatten, arguments)
       .add_text_list("NAME", arguments.names, "The volumes, which may be attached")
-      .add_flag("--wait", arguments.waits_until_flattened, "Return when the copy is complete");
+      .add_flag("--wait", arguments.waits_until_finished, "Return when the copy is complete");
   group.add_command("rename", "Rename a volume", run_rename, arguments)
       .add_text("NAME", arguments.source, "The volume")
       .add_text("NEW_NAME", arguments.name, "Its new name")

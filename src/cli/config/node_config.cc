@@ -177,6 +177,13 @@ MetadataConfig read_metadata_config(TomlReader& reader) {
   }
   read_optional_size(reader, "cluster_repair_bytes_per_second", kMiB,
                      config.options.jobs.cluster_repair_bytes_per_second);
+  if (reader.contains("balance_interval_seconds")) {
+    config.options.cluster.balance_interval =
+        reader.get_count("balance_interval_seconds", 0, 3600) * 1s;
+  }
+  if (reader.contains("hot_iops")) {
+    config.options.cluster.hot_iops = reader.get_count("hot_iops", 1, 100'000'000);
+  }
   config.options.cluster.requires_formation_request = true;
   if (reader.contains("initial_storage_host_count")) {
     config.options.cluster.initial_storage_host_count =

@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/protobuf.h"
 #include "management/recovery/history_status.h"
+#include "management/shard_moves.h"
 #include "metadata/cluster/cluster_state_machine.h"
 #include "metadata/recovery/recovery_methods.h"
 #include "metadata/shard/shard_state_machine.h"
@@ -83,13 +84,7 @@ Result<Manifest::Group> verify_group(ShardId id, const std::vector<std::string_v
   return group;
 }
 
-}  // namespace
-
-Task<Status> back_up_metadata(Context context, BackupSink sink) {
-  Manifest manifest;
-  manifest.set_start_time_ms(get_wall_time().time_since_epoch() / 1ms);
-  CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(get_time() + context.query_timeout));
-  manifest.set_cluster_uuid(context.cluster.get_cluster_uuid());
+Task<Status> copy_groups(Context context, const BackupSink& sink, Manifest& manifest) {
   const std::vector<proto::GroupLayout> layouts = context.cluster.get_group_layouts();
   for (const proto::GroupLayout& layout : layouts) {
     CO_ASSIGN_OR_RETURN(const auto pieces, co_await read_group_state(context, layout));
@@ -102,6 +97,18 @@ Task<Status> back_up_metadata(Context context, BackupSink sink) {
       CO_RETURN_IF_ERROR(sink(piece));
     }
   }
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Status> back_up_metadata(Context context, BackupSink sink) {
+  Manifest manifest;
+  manifest.set_start_time_ms(get_wall_time().time_since_epoch() / 1ms);
+  CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(get_time() + context.query_timeout));
+  manifest.set_cluster_uuid(context.cluster.get_cluster_uuid());
+  CO_RETURN_IF_ERROR(co_await run_with_moves_held(context, copy_groups(context, sink, manifest),
+                                                  "repeat the backup"));
   std::string end = manifest.SerializeAsString();
   append_record(end, Trailer{end.size(), compute_checksum(to_bytes(end))});
   co_return sink(end);

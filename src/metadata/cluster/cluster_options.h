@@ -53,6 +53,11 @@ struct ClusterOptions {
   // A group's leader transfers leadership to the preferred leader once that is up for this long.
   Duration leader_return_delay = 30s;
 
+  // How often the balancer samples the gateways. 0 turns it off. It acts on 5 samples.
+  Duration balance_interval = 5s;
+  // The requests per second above which it relieves a shard or a gateway.
+  uint32_t hot_iops = 20'000;
+
   // New volumes go to one shard until it has this many more than the emptiest shard.
   uint32_t max_shard_imbalance = 256;
 

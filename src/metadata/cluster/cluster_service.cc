@@ -8,6 +8,7 @@
 #include "metadata/cluster/gateway_peers.h"
 #include "metadata/cluster/leader_announcer.h"
 #include "metadata/cluster/live_data_monitor.h"
+#include "metadata/cluster/load_balancer.h"
 #include "metadata/cluster/node_retirement.h"
 #include "metadata/cluster/operation_executor.h"
 #include "metadata/cluster/rebalance_supervisor.h"
@@ -15,6 +16,7 @@
 #include "metadata/cluster/registry_capacity.h"
 #include "metadata/cluster/schedule_executor.h"
 #include "metadata/cluster/service_role.h"
+#include "metadata/cluster/shard_remover.h"
 #include "metadata/cluster/token_requests.h"
 #include "metadata/cluster/trash.h"
 #include "metadata/recovery/recovery_methods.h"
@@ -29,6 +31,7 @@
 #include "protocol/unwitnessed_changes.h"
 #include "protocol/volume_group_methods.h"
 #include "protocol/volume_methods.h"
+#include "protocol/volume_move.h"
 #include "rpc/revocation_list.h"
 #include "runtime/semaphore.h"
 
@@ -101,6 +104,9 @@ Task<Status> check_not_outdated(ClusterContext context, proto::RegisterStorageNo
 void add_group_layouts(const ClusterState& state, proto::Membership& membership) {
   *membership.add_groups() = state.cluster_group;
   membership.mutable_groups()->Add(state.shards.begin(), state.shards.end());
+  for (const ShardId shard : state.directory.get_removed_shards()) {
+    membership.add_removed_shards(shard.value);
+  }
 }
 
 void add_metadata_maintenance(const NodeRegistry& registry, proto::Membership& membership) {
@@ -210,6 +216,9 @@ ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
   add_handler(methods::kListApiTokens, &ClusterService::list_api_tokens);
   add_handler(methods::kRecordAttempt, &ClusterService::record_attempt);
   add_handler(methods::kActivateClusterFormat, &ClusterService::activate_format);
+  server.handle(methods::kGetLastMove, [this](proto::GetLastMoveRequest request) {
+    return move_gate_.get_last_move(std::move(request));
+  });
 
   // These requests are proposed unchanged, as the field of a command that `get_field` returns.
   const auto add_command = [&]<typename Method>(Method method, auto get_field) {
@@ -229,6 +238,7 @@ ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
   add_command(methods::kChangeClusterHistory, &Command::mutable_change_history);
   add_command(methods::kSettleGroup, &Command::mutable_settle_group);
   add_command(methods::kSetVolumeGroup, &Command::mutable_set_volume_group);
+  add_command(methods::kRemoveShard, &Command::mutable_remove_shard);
   add_command(methods::kDeleteSchedule, &Command::mutable_delete_schedule);
 
   const auto mutex = std::make_shared<Semaphore>(1);
@@ -311,6 +321,8 @@ Task<> ClusterService::run_background_work() {
   tasks.spawn(execute_volume_operations(context_));
   tasks.spawn(execute_snapshot_schedules(context_));
   tasks.spawn(delete_expired_volumes(context_));
+  tasks.spawn(empty_removed_shards(context_));
+  tasks.spawn(balance_load(context_));
   tasks.spawn(retire_nodes_in_shards(context_));
   tasks.spawn(log_substitutions());
   tasks.spawn(store_copysets(context_));
@@ -754,7 +766,11 @@ Task<Result<proto::Empty>> ClusterService::change_volumes(proto::ChangeVolumesRe
     *command.mutable_begin_operation()->mutable_request() = std::move(request);
     command.mutable_begin_operation()->set_max_shard_imbalance(
         context_.options.max_shard_imbalance);
-    CO_RETURN_IF_ERROR(co_await propose_command(std::move(command)));
+    if (command.begin_operation().request().has_move()) {
+      CO_RETURN_IF_ERROR(co_await move_gate_.begin_move(std::move(command)));
+    } else {
+      CO_RETURN_IF_ERROR(co_await propose_command(std::move(command)));
+    }
   }
   while (true) {
     if (const auto* const outcome = context_.get_state().directory.find_outcome(request_id)) {

@@ -6,6 +6,7 @@
 #include "metadata/cluster/cluster_context.h"
 #include "metadata/cluster/cluster_history.h"
 #include "metadata/cluster/membership_monitor.h"
+#include "metadata/cluster/move_gate.h"
 #include "metadata/recovery/heartbeat_senders.h"
 #include "rpc/server.h"
 
@@ -97,6 +98,7 @@ class ClusterService {
   std::optional<EncodedView> full_view_;  // A result of fill_view() in this liveness interval.
   uint64_t live_bytes_ = 0;
   HeartbeatSenders heartbeat_senders_;
+  MoveGate move_gate_{context_};
   TaskScope tasks_;
 };
 

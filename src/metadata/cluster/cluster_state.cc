@@ -63,6 +63,18 @@ Status check_assumed_nodes(const ClusterState& state, const auto& request) {
              : state.nodes.check_assumed_nodes(request.assumed_nodes(), request.names());
 }
 
+// A run visits the shards one by one, and could miss a volume that moves meanwhile.
+Status check_move_allowed(const ClusterState& state) {
+  RETURN_IF_ERROR(
+      require_format_version(state.format_version, kFormatVersion4, "a move between shards"));
+  for (const auto& [name, schedule] : state.schedules.get_schedules()) {
+    if (schedule.is_running()) {
+      return make_error(ErrorCode::kBusy, "schedule '{}' is taking snapshots", name);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Status validate_shard_count(uint32_t shard_count) {
@@ -180,7 +192,14 @@ Status ClusterState::dispatch_command(uint64_t index, const Command& command) {
       }
       RETURN_IF_ERROR(
           schedules.check_running(command.begin_operation().request().snapshot().run()));
+      if (const auto& request = command.begin_operation().request();
+          request.has_move() && directory.find_outcome(request.request_id()) == nullptr) {
+        RETURN_IF_ERROR(check_move_allowed(*this));
+      }
       return directory.begin_operation(index, command.begin_operation(), shards.size());
+    case Command::kRemoveShard:
+      RETURN_IF_ERROR(require_format_version(format_version, kFormatVersion4, "removing a shard"));
+      return directory.remove_shard(command.remove_shard(), shards.size());
     case Command::kSetVolumeGroup:
       RETURN_IF_ERROR(require_format_version(format_version, kFormatVersion2, "a volume group"));
       return directory.set_group(command.set_volume_group(),

@@ -90,6 +90,7 @@ class ClusterCheckpoint final : public raft::Checkpoint {
                           volume.set_group(group.name);
                           volume.set_group_index(group.request_index);
                           volume.set_name_index(entry.second.name_index);
+                          volume.set_is_pinned(entry.second.is_pinned);
                           *volume.mutable_location() = to_proto(entry.second);
                         }) ||
            take_records(lost_members_, kRecordsPerPiece,

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "metadata/cluster/operation_steps.h"
 #include "metadata/cluster/snapshot_operation.h"
+#include "metadata/shard/move_methods.h"
 #include "protocol/request_id.h"
 #include "protocol/volume_methods.h"
 
@@ -25,6 +26,10 @@ class OperationStep {
   Task<Status> run() {
     if (request_.has_snapshot()) {
       co_return co_await advance_snapshot_operation(context_, operation_);
+    }
+    if (request_.has_move()) {
+      CO_ASSIGN_OR_RETURN(const Refusals refusals, co_await export_volumes());
+      co_return co_await finish_operation(context_, operation_, refusals);
     }
     if (operation_.has_abort_reason()) {
       co_return co_await undo_creation();
@@ -135,6 +140,16 @@ class OperationStep {
     prototype.set_creation_watermark(context_.get_state().directory.get_creation_watermark().value);
     return call_shards(context_.cluster, operation_, methods::kDeleteVolumes, std::move(prototype),
                        [this](proto::DeleteVolumesRequest& request, int index) {
+                         request.add_volumes(get_volume(index));
+                       });
+  }
+
+  Task<Result<Refusals>> export_volumes() {
+    proto::shard_log::ExportVolumesRequest prototype;
+    prototype.set_operation(operation_.id());
+    prototype.set_destination(request_.shard());
+    return call_shards(context_.cluster, operation_, methods::kExportVolumes, std::move(prototype),
+                       [this](proto::shard_log::ExportVolumesRequest& request, int index) {
                          request.add_volumes(get_volume(index));
                        });
   }

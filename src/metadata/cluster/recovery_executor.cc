@@ -3,6 +3,7 @@
 #include <map>
 #include <ranges>
 #include <set>
+#include <tuple>
 
 #include "base/log.h"
 #include "metadata/cluster/format_support.h"
@@ -10,6 +11,7 @@
 #include "metadata/cluster/shard_calls.h"
 #include "metadata/recovery/recovery_methods.h"
 #include "metadata/recovery/witnesses.h"
+#include "metadata/shard/move_methods.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/group_layout.h"
 #include "protocol/map_types.h"
@@ -49,6 +51,7 @@ class Reconciliation {
     CO_RETURN_IF_ERROR(co_await recover_revocations(context_));
     // With the new format, the shards record the position of their suspension.
     CO_RETURN_IF_ERROR(co_await change_shard_phases(proto::RECOVERY_PHASE_NONE));
+    CO_RETURN_IF_ERROR(co_await finish_moves());
     // No reachable replica of the earlier generation grants a lease any more.
     const Instant lease_expiry = get_time() + context_.lease_duration;
     for (ShardId shard(1); shard.value <= shard_count_; shard = shard + 1) {
@@ -100,6 +103,21 @@ class Reconciliation {
     change.mutable_phase_change()->set_records_suspension(context_.get_state().format_version >=
                                                           kFormatVersion3);
     CO_RETURN_IF_ERROR(co_await call_every_shard(context_, methods::kChangeShardHistory, change));
+    co_return Status();
+  }
+
+  // Gives a recovered shard the volumes whose import it has lost. Afterwards no request of an
+  // earlier move has an effect, so the listings see each volume and each pin where it stays.
+  Task<Status> finish_moves() {
+    if (context_.get_state().format_version < kFormatVersion4) {
+      co_return Status();
+    }
+    const uint64_t next_operation = context_.group.get_applied_index() + 1;
+    proto::shard_log::FenceMovesRequest request;
+    request.set_min_export_operation(next_operation);
+    CO_RETURN_IF_ERROR(co_await call_every_shard(context_, methods::kFenceMoves, request));
+    request.set_min_import_operation(next_operation);
+    CO_RETURN_IF_ERROR(co_await call_every_shard(context_, methods::kFenceMoves, request));
     co_return Status();
   }
 
@@ -206,7 +224,7 @@ class Reconciliation {
       CO_ASSIGN_OR_RETURN(const auto page,
                           co_await call_group(shard, methods::kListVolumes, request));
       for (const proto::VolumeInfo& volume : page.volumes()) {
-        volumes_[VolumeId(volume.volume())] = {shard, volume.name()};
+        volumes_[{VolumeId(volume.volume()), volume.last_operation(), shard}] = volume.name();
       }
       request.set_start_after(page.next_start_after());
     } while (request.start_after() != 0);
@@ -268,13 +286,15 @@ class Reconciliation {
     co_return Status();
   }
 
-  // The shards decide which volumes exist. Of several with one name, the newest keeps it.
+  // The shards decide which volumes exist. Of several with one name, the newest keeps it. A shard
+  // that has lost a move has an older copy of the volume.
   Task<Status> correct_directory() {
     std::map<std::string, VolumeLocation> locations;
-    for (auto& [id, entry] : std::views::reverse(volumes_)) {
-      auto& [shard, name] = entry;
+    for (auto& [key, name] : std::views::reverse(volumes_)) {
+      const auto& [id, last_operation, shard] = key;
       if (locations.contains(name)) {
         name = fmt::format("{}.recovered-{}", name.substr(0, kMaxNamePrefixLength), id);
+        name += locations.contains(name) ? fmt::format("-{}", shard) : "";
         CO_RETURN_IF_ERROR(co_await rename_volume({id, shard}, name));
       }
       locations[name] = {id, shard};
@@ -282,7 +302,8 @@ class Reconciliation {
     // A volume keeps its group only if the removal of its old name precedes the new one.
     std::vector<std::pair<std::string, VolumeLocation>> changes;
     for (const auto& [name, location] : context_.get_state().directory.get_volumes()) {
-      if (locations.contains(name) && locations.at(name).volume == location.volume) {
+      if (locations.contains(name) && locations.at(name).volume == location.volume &&
+          locations.at(name).shard == location.shard) {
         locations.erase(name);
       } else {
         changes.emplace_back(name, VolumeLocation());
@@ -321,7 +342,8 @@ class Reconciliation {
 
   const ClusterContext& context_;
   size_t shard_count_;
-  std::map<VolumeId, std::pair<ShardId, std::string>> volumes_;
+  // The names, by identifier, last operation and shard.
+  std::map<std::tuple<VolumeId, uint64_t, ShardId>, std::string> volumes_;
   LinkTable pins_;
   LinkTable links_;
   std::set<uint32_t> retired_nodes_;

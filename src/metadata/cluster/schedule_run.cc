@@ -121,6 +121,10 @@ std::string format_snapshot_name(const proto::SnapshotSchedule& schedule) {
 Task<Status> attempt_schedule_run(const ClusterContext& context,
                                   const proto::SnapshotSchedule& schedule,
                                   SnapshotSetProgress& progress) {
+  // No further move begins during the run.
+  while (context.get_state().directory.is_moving()) {
+    co_await context.machine.wait_for_change();
+  }
   RunAttempt attempt(context, schedule, progress);
   co_return co_await attempt.run();
 }

@@ -5,6 +5,7 @@
 #include "protocol/request_id.h"
 #include "protocol/trash_name.h"
 #include "protocol/volume_methods.h"
+#include "protocol/volume_move.h"
 
 namespace caldera {
 namespace {
@@ -40,7 +41,9 @@ Status validate_request(const Request& request) {
   if (request.change_case() == Request::CHANGE_NOT_SET) {
     return make_error(ErrorCode::kInvalidArgument, "the request names no change");
   }
-  const size_t max_name_count = request.has_rename() ? 1 : VolumeDirectory::kMaxNamesPerOperation;
+  const size_t max_batch_size =
+      request.has_move() ? kMaxMovedVolumeCount : VolumeDirectory::kMaxNamesPerOperation;
+  const size_t max_name_count = request.has_rename() ? 1 : max_batch_size;
   if (request.names().empty() || std::cmp_greater(request.names_size(), max_name_count)) {
     return make_error(ErrorCode::kInvalidArgument, "the name count {} is not between 1 and {}",
                       request.names_size(), max_name_count);
@@ -143,6 +146,7 @@ Status VolumeDirectory::begin_operation(uint64_t index,
       return make_error(ErrorCode::kBusy, "another operation on volume '{}' is unfinished", name);
     }
   }
+  RETURN_IF_ERROR(check_no_clone_of_moving_volume(request));
   if (const Status status = check_names(request); !status) {
     add_outcome(request.request_id(), to_item_status(status));
     return {};
@@ -150,6 +154,9 @@ Status VolumeDirectory::begin_operation(uint64_t index,
   proto::VolumeOperation operation;
   operation.set_id(index);
   *operation.mutable_request() = request;
+  if (request.has_move()) {
+    last_move_ = index;
+  }
   if (request.has_clone()) {
     *operation.mutable_source() = to_proto(volumes_.at(request.clone().volume()));
   }
@@ -189,6 +196,9 @@ Status VolumeDirectory::check_names(const Request& request) const {
   for (const std::string& name : request.names()) {
     RETURN_IF_ERROR(check_name(name, !is_creation(request)));
   }
+  if (request.has_move()) {
+    return check_move(request);
+  }
   return request.has_rename() ? check_name(request.rename().new_name(), false) : Status();
 }
 
@@ -200,6 +210,10 @@ void VolumeDirectory::assign_locations(proto::VolumeOperation& operation, uint32
   for (const auto& [shard, count] : volume_counts_) {
     counts.at(shard.value - 1) = count;
   }
+  for (const ShardId shard : removed_shards_) {
+    counts.at(shard.value - 1) = UINT64_MAX / 2;
+  }
+  const ShardId requested_shard(operation.request().shard());
   for (uint64_t remaining_count = operation.request().names_size(); remaining_count > 0;) {
     const uint64_t group_size =
         std::min<uint64_t>(remaining_count, std::max(max_shard_imbalance, 1U));
@@ -207,8 +221,9 @@ void VolumeDirectory::assign_locations(proto::VolumeOperation& operation, uint32
     if (counts[filling_shard_.value - 1] + group_size > *emptiest + max_shard_imbalance) {
       filling_shard_ = ShardId(emptiest - counts.begin() + 1);
     }
-    const ShardId shard =
-        operation.request().shard() != 0 ? ShardId(operation.request().shard()) : filling_shard_;
+    const ShardId shard = requested_shard == ShardId() || removed_shards_.contains(requested_shard)
+                              ? filling_shard_
+                              : requested_shard;
     for (uint64_t item = 0; item < group_size; ++item) {
       last_volume_ = last_volume_ + 1;
       *operation.add_locations() = to_proto(VolumeLocation{last_volume_, shard});
@@ -257,11 +272,20 @@ void VolumeDirectory::finish_operation(const proto::ClusterCommand::FinishOperat
     location.name_index = version >= kFormatVersion3 ? operation.id() : 0;
     if (is_creation(request)) {
       --volume_counts_[location.shard];
+      location.is_pinned = request.is_pinned() && version >= kFormatVersion4;
       if (!operation.has_abort_reason()) {
         add_volume(name, location);
       }
+    } else if (request.has_move()) {
+      if (!unchanged_volumes.contains(location.volume.value)) {
+        VolumeLocation& moved = volumes_.at(name);
+        --volume_counts_[std::exchange(moved.shard, ShardId(request.shard()))];
+        ++volume_counts_[moved.shard];
+        moved.is_pinned = request.is_pinned();
+      }
     } else if (!request.has_snapshot() && !unchanged_volumes.contains(location.volume.value)) {
       const GroupMembership group = get_group(name);
+      location.is_pinned = volumes_.at(name).is_pinned;
       remove_volume(name);
       if (request.has_rename()) {
         add_volume(request.rename().new_name(), location, group);
@@ -351,6 +375,10 @@ void VolumeDirectory::save_header(proto::ClusterCheckpointPiece::Header& header)
   header.set_last_volume(last_volume_.value);
   header.set_evicted_request_index(evicted_request_index_);
   header.set_filling_shard(filling_shard_.value);
+  header.set_last_move(last_move_);
+  for (const ShardId shard : removed_shards_) {
+    header.add_removed_shards(shard.value);
+  }
 }
 
 void VolumeDirectory::restore_piece(const proto::ClusterCheckpointPiece& piece) {
@@ -358,10 +386,15 @@ void VolumeDirectory::restore_piece(const proto::ClusterCheckpointPiece& piece) 
     last_volume_ = VolumeId(piece.header().last_volume());
     evicted_request_index_ = piece.header().evicted_request_index();
     filling_shard_ = ShardId(piece.header().filling_shard());
+    last_move_ = piece.header().last_move();
+    for (const uint32_t shard : piece.header().removed_shards()) {
+      removed_shards_.emplace(shard);
+    }
   }
   for (const auto& volume : piece.volumes()) {
     VolumeLocation location = from_proto(volume.location());
     location.name_index = volume.name_index();
+    location.is_pinned = volume.is_pinned();
     add_volume(volume.name(), location, {volume.group(), volume.group_index()});
   }
   for (const auto& member : piece.lost_members()) {

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <ranges>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,7 @@ struct VolumeLocation {
   ShardId shard;
   // In the directory: the operation that gave the volume its name, or 0 before format version 3.
   uint64_t name_index = 0;
+  bool is_pinned = false;  // In the directory: whether the balancer must leave it in `shard`.
 };
 
 struct GroupMembership {
@@ -56,6 +58,19 @@ class VolumeDirectory {
   // The unfinished operations, by request identifier.
   const std::map<std::string, proto::VolumeOperation>& get_operations() const {
     return operations_;
+  }
+
+  // Whether a move between shards is unfinished, and the operation of the last one that has begun.
+  bool is_moving() const;
+  uint64_t get_last_move() const { return last_move_; }
+
+  // See proto::RemoveShardRequest.
+  Status remove_shard(const proto::RemoveShardRequest& request, uint32_t shard_count);
+  const std::set<ShardId>& get_removed_shards() const { return removed_shards_; }
+
+  // Includes the volumes that are being created.
+  uint64_t count_volumes(ShardId shard) const {
+    return volume_counts_.contains(shard) ? volume_counts_.at(shard) : 0;
   }
 
   // Oldest first.
@@ -116,6 +131,8 @@ class VolumeDirectory {
   void join_group(const std::string& volume_name, const GroupMembership& group);
   void leave_group(const std::string& volume_name);
   Status check_names(const proto::ChangeVolumesRequest& request) const;
+  Status check_no_clone_of_moving_volume(const proto::ChangeVolumesRequest& request) const;
+  Status check_move(const proto::ChangeVolumesRequest& request) const;
   void assign_locations(proto::VolumeOperation& operation, uint32_t shard_count,
                         uint32_t max_shard_imbalance);
   void add_operation(proto::VolumeOperation operation);
@@ -132,6 +149,8 @@ class VolumeDirectory {
   uint64_t evicted_request_index_ = 0;  // The highest of the evicted outcomes.
   VolumeId last_volume_;
   ShardId filling_shard_{1};  // Where the last volume was created.
+  uint64_t last_move_ = 0;
+  std::set<ShardId> removed_shards_;
 
   // Derived from the members above.
   HashSet<std::string> locked_names_;

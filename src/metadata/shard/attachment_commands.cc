@@ -142,6 +142,13 @@ Status move_attachment(ShardState& state, const proto::MoveAttachmentsRequest& r
     return make_error(ErrorCode::kConflict, "{} is not attached at gateway group {}",
                       state.format_target(from_proto(target)), request.group());
   }
+  if (state.format_version >= kFormatVersion4) {
+    if (request.is_automatic() && !attachment->may_move_automatically()) {
+      return make_error(ErrorCode::kConflict, "{} is pinned, or has no owner with a relay",
+                        state.format_target(from_proto(target)));
+    }
+    attachment->pinned_address = request.is_pinned() ? request.nbd_address() : "";
+  }
   if (attachment->is_held && attachment->holder_address == request.nbd_address()) {
     return {};
   }

@@ -21,6 +21,8 @@ void restore_globals(ShardState& state, const records::Globals& record) {
   state.evicted_request_index = record.evicted_request_index();
   state.last_identifier = record.last_identifier();
   state.creation_watermark = VolumeId(record.creation_watermark());
+  state.min_export_operation = record.min_export_operation();
+  state.min_import_operation = record.min_import_operation();
   for (const uint64_t volume : record.volume_tombstones()) {
     state.volume_tombstones.emplace(volume);
   }
@@ -148,7 +150,8 @@ SnapshotState parse_snapshot(const records::VolumeRecord::Snapshot& snapshot) {
           .schedule = snapshot.schedule(),
           .has_backup = snapshot.has_backup(),
           .request_index = snapshot.request_index(),
-          .attach_index = snapshot.attach_index()};
+          .attach_index = snapshot.attach_index(),
+          .origin = from_proto(snapshot.origin())};
 }
 
 void restore_volume(ShardState& state, const records::VolumeRecord& record) {
@@ -189,6 +192,7 @@ void restore_attachment(ShardState& state, const records::AttachmentRecord& reco
                                 .holder_token = record.holder_token(),
                                 .holder_address = record.holder_address(),
                                 .destination_address = record.destination_address(),
+                                .pinned_address = record.pinned_address(),
                                 .clients = decode_clients(record.clients())});
   state.attachments.get_mutable(id).write_records.add_encoded_records(record.write_records());
   if (record.is_held()) {
@@ -222,6 +226,15 @@ Status restore_record(ShardState& state, std::string_view bytes) {
       state.pins.insert(VolumeId(record.pin().clone()),
                         {MapId(record.pin().map()), Version(record.pin().version()),
                          record.pin().size_bytes(), record.pin().is_release_deferred()});
+      return {};
+    case records::CheckpointRecord::kMove:
+      if (state.moves.insert(VolumeId(record.move().volume()), record.move()).is_pending()) {
+        state.pending_exports.emplace(record.move().volume());
+      }
+      return {};
+    case records::CheckpointRecord::kMovedAttachment:
+      state.moved_attachments.insert(AttachmentId(record.moved_attachment().attachment()),
+                                     VolumeId(record.moved_attachment().volume()));
       return {};
     case records::CheckpointRecord::kResponse:
       state.responses.push_back(std::make_shared<CachedResponse>(record.response().request_id(),
@@ -289,6 +302,14 @@ class Restorer final : public raft::CheckpointRestorer {
 
 std::unique_ptr<raft::CheckpointRestorer> make_checkpoint_restorer(ShardState& destination) {
   return std::make_unique<Restorer>(destination);
+}
+
+void insert_volume_record(ShardState& state, const records::VolumeRecord& record) {
+  restore_volume(state, record);
+}
+
+void insert_attachment_record(ShardState& state, const records::AttachmentRecord& record) {
+  restore_attachment(state, record);
 }
 
 }  // namespace caldera

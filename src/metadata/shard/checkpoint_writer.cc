@@ -25,6 +25,8 @@ CheckpointRecord make_globals_record(const ShardTables& tables) {
   output.set_evicted_request_index(tables.evicted_request_index);
   output.set_last_identifier(tables.last_identifier);
   output.set_creation_watermark(tables.creation_watermark.value);
+  output.set_min_export_operation(tables.min_export_operation);
+  output.set_min_import_operation(tables.min_import_operation);
   for (const VolumeId volume : tables.volume_tombstones) {
     output.add_volume_tombstones(volume.value);
   }
@@ -121,6 +123,9 @@ void write_snapshot(const SnapshotState& snapshot,
   element.set_attachment(snapshot.attachment.value);
   element.set_schedule(snapshot.schedule);
   element.set_has_backup(snapshot.has_backup);
+  if (snapshot.origin != MapReference()) {
+    *element.mutable_origin() = to_proto(snapshot.origin);
+  }
   element.set_request_index(snapshot.request_index);
   element.set_attach_index(snapshot.attach_index);
 }
@@ -167,6 +172,7 @@ CheckpointRecord make_record(AttachmentId id, const AttachmentState& attachment)
   output.set_holder_token(attachment.holder_token);
   output.set_holder_address(attachment.holder_address);
   output.set_destination_address(attachment.destination_address);
+  output.set_pinned_address(attachment.pinned_address);
   *output.mutable_clients() = encode_clients(attachment.clients);
   output.set_write_records(attachment.write_records.encode_all_records());
   return record;
@@ -186,6 +192,19 @@ CheckpointRecord make_record(VolumeId clone, const PinState& pin) {
 CheckpointRecord make_record(SourceTable::Key /*key*/, const proto::ChunkSources& sources) {
   CheckpointRecord record;
   *record.mutable_globals()->mutable_sources() = sources;
+  return record;
+}
+
+CheckpointRecord make_record(VolumeId /*id*/, const proto::shard_log::MoveRecord& move) {
+  CheckpointRecord record;
+  *record.mutable_move() = move;
+  return record;
+}
+
+CheckpointRecord make_record(AttachmentId id, VolumeId volume) {
+  CheckpointRecord record;
+  record.mutable_moved_attachment()->set_attachment(id.value);
+  record.mutable_moved_attachment()->set_volume(volume.value);
   return record;
 }
 
@@ -210,6 +229,8 @@ class CheckpointWriter final : public raft::Checkpoint {
     add_table(tables_.volumes);
     add_table(tables_.attachments);
     add_table(tables_.pins);
+    add_table(tables_.moves);
+    add_table(tables_.moved_attachments);
     cursors_.push_back(make_cursor(tables_.responses, [this](const auto& cached) {
       write_record(make_response_record(*cached));
     }));
@@ -294,6 +315,15 @@ class CheckpointWriter final : public raft::Checkpoint {
 
 std::unique_ptr<raft::Checkpoint> make_checkpoint_writer(ShardTables tables) {
   return std::make_unique<CheckpointWriter>(std::move(tables));
+}
+
+proto::shard_log::VolumeRecord encode_volume_record(VolumeId id, const VolumeState& volume) {
+  return make_record(id, volume).volume();
+}
+
+proto::shard_log::AttachmentRecord encode_attachment_record(AttachmentId id,
+                                                            const AttachmentState& attachment) {
+  return make_record(id, attachment).attachment();
 }
 
 }  // namespace caldera

@@ -4,6 +4,7 @@
 #include "metadata/shard/commands.h"
 #include "metadata/shard/mutations.h"
 #include "protocol/request_id.h"
+#include "protocol/volume_move.h"
 
 namespace caldera::commands {
 namespace {
@@ -23,7 +24,8 @@ Result<AttachmentId*> find_client_attachment(ShardState& state, const proto::Tar
                                              const proto::ClientRequest& request) {
   const ClientId client(request.client());
   ASSIGN_OR_RETURN(AttachmentId* const field, get_attachment_field(state, target));
-  if (request.attachment() != 0 && request.attachment() != field->value) {
+  if (request.attachment() != 0 &&
+      request.attachment() != qualify_identifier(state.shard, field->value)) {
     return make_error(ErrorCode::kNotFound, "the attachment of client {} of '{}' has ended", client,
                       state.format_target(from_proto(target)));
   }

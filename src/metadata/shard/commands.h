@@ -92,7 +92,22 @@ Result<proto::Empty> compact_runs(ShardState& state, const proto::CompactRequest
 Result<proto::BatchResponse> flatten_volumes(ShardState& state,
                                              const proto::TargetsRequest& request);
 Result<proto::Empty> flatten_maps(ShardState& state, const proto::FlattenMapsRequest& request);
+Result<proto::Empty> flatten_children(ShardState& state,
+                                      const proto::shard_log::FlattenChildrenRequest& request);
 Result<proto::Empty> advance_flattening(ShardState& state, const proto::FlattenRequest& request);
+
+// move_commands.cc
+Result<proto::BatchResponse> export_volumes(ShardState& state,
+                                            const proto::shard_log::ExportVolumesRequest& request);
+Result<proto::Empty> import_volumes(ShardState& state,
+                                    const proto::shard_log::ImportVolumesRequest& request);
+Result<proto::Empty> confirm_exports(ShardState& state,
+                                     const proto::shard_log::ConfirmExports& request);
+Result<proto::Empty> fence_moves(ShardState& state,
+                                 const proto::shard_log::FenceMovesRequest& request);
+// Not a command. Gives a map that a move has created another name for its pin, which the recovery
+// then restores. Another shard may have a newer copy of the map, which owns the previous pin.
+void rename_move_pin(ShardState& state, MapId map);
 
 // repair_commands.cc
 Result<proto::Empty> repair_chunk(ShardState& state, const proto::RepairRequest& request);
@@ -109,6 +124,9 @@ Result<proto::CloseRequestsResponse> close_requests(ShardState& state,
                                                     const proto::CloseRequestsRequest& request);
 
 // volume_commands.cc
+// Not a command. Fails for a copy of a request that the volume has refused, and for one that a
+// later operation has superseded. A former leader of the cluster group can send either at any time.
+Status admit_operation(ShardState& state, VolumeId id, uint64_t operation);
 Result<proto::BatchResponse> create_volumes(ShardState& state,
                                             const proto::CreateVolumesRequest& request);
 Result<proto::BatchResponse> delete_volumes(ShardState& state,
@@ -194,6 +212,11 @@ inline constexpr Command kDeleteSnapshotSet{41, delete_snapshot_set};
 inline constexpr Command kPrepareSnapshots{42, prepare_snapshots, kFormatVersion2};
 inline constexpr Command kResolveSnapshots{43, resolve_snapshots, kFormatVersion2};
 inline constexpr Command kRecordBackup{44, record_backup, kFormatVersion4};
+inline constexpr Command kExportVolumes{130, export_volumes, kFormatVersion4};
+inline constexpr Command kImportVolumes{131, import_volumes, kFormatVersion4};
+inline constexpr Command kConfirmExports{132, confirm_exports, kFormatVersion4};
+inline constexpr Command kFenceMoves{133, fence_moves, kFormatVersion4};
+inline constexpr Command kFlattenChildren{134, flatten_children, kFormatVersion4};
 inline constexpr Command kChangeHistory{50, change_history};
 inline constexpr Command kStartGeneration{51, start_generation, kFormatVersion2};
 inline constexpr Command kRestorePins{52, restore_pins, kFormatVersion2};
@@ -218,6 +241,7 @@ inline constexpr std::tuple kAllCommands{
     kCloseRequests,
     kCloseSession,
     kCompact,
+    kConfirmExports,
     kConfirmUnpins,
     kCreateSnapshotSet,
     kCreateSnapshots,
@@ -229,10 +253,14 @@ inline constexpr std::tuple kAllCommands{
     kDetach,
     kDropUnusedRanges,
     kExpireLeases,
+    kExportVolumes,
+    kFenceMoves,
     kFlatten,
+    kFlattenChildren,
     kFlattenMaps,
     kFlattenVolumes,
     kHandOver,
+    kImportVolumes,
     kMarkMissing,
     kMoveAttachments,
     kOpenAttachment,

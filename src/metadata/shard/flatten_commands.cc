@@ -7,9 +7,7 @@ namespace {
 
 Status flatten_volume(ShardState& state, const proto::Target& target) {
   ASSIGN_OR_RETURN(const VolumeState* const volume, state.get_volume(VolumeId(target.volume())));
-  for (const MapId map : state.list_inheriting_maps(*volume)) {
-    start_flattening(state, map);
-  }
+  start_flattenings(state, state.list_inheriting_maps(*volume));
   return {};
 }
 
@@ -87,6 +85,19 @@ Result<proto::Empty> flatten_maps(ShardState& state, const proto::FlattenMapsReq
       start_partial_flattening(state, MapId(item.map()), from_proto(item.base()));
     }
   }
+  return proto::Empty();
+}
+
+Result<proto::Empty> flatten_children(ShardState& state,
+                                      const proto::shard_log::FlattenChildrenRequest& request) {
+  std::set<MapId> children;
+  for (const auto& [id, map] : state.maps) {
+    if (map->parent && map->parent->shard.value == request.parent_shard() &&
+        !map->parent->is_severed()) {
+      children.insert(id);
+    }
+  }
+  start_flattenings(state, children);
   return proto::Empty();
 }
 

@@ -136,6 +136,24 @@ Status check_attachments(const ShardState& state) {
   return {};
 }
 
+// A volume is in at most one shard, and no attachment is both here and redirected.
+Status check_moves(const ShardState& state) {
+  size_t pending_count = 0;
+  for (const auto& [id, move] : state.moves) {
+    const bool has_left = move->destination() != state.shard.value;
+    REQUIRE_INVARIANT(!has_left || !state.volumes.contains(id), "volume", id)
+    REQUIRE_INVARIANT(move->is_pending() == state.pending_exports.contains(id), "volume", id)
+    REQUIRE_INVARIANT(!move->is_pending() || (has_left && move->has_exported()), "volume", id)
+    pending_count += move->is_pending() ? 1 : 0;
+  }
+  REQUIRE_INVARIANT(pending_count == state.pending_exports.size(), "count", pending_count)
+  for (const auto& [id, volume] : state.moved_attachments) {
+    REQUIRE_INVARIANT(state.moves.contains(*volume) && !state.attachments.contains(id),
+                      "attachment", id)
+  }
+  return {};
+}
+
 }  // namespace
 
 Status check_invariants(const ShardState& state) {
@@ -143,6 +161,7 @@ Status check_invariants(const ShardState& state) {
   RETURN_IF_ERROR(check_maps(state));
   RETURN_IF_ERROR(check_retentions(state));
   RETURN_IF_ERROR(check_volumes(state));
+  RETURN_IF_ERROR(check_moves(state));
   return check_attachments(state);
 }
 

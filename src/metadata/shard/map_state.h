@@ -67,7 +67,7 @@ struct MapState {
   uint64_t block_count = 0;  // Entries lie below this block.
   uint64_t range_block_count = 0;
   std::optional<MapReference> parent;
-  VolumeId pin_owner;        // For a clone: the name of its pin on `parent`. Otherwise 0.
+  VolumeId pin_owner;        // After a clone or a move: the name of its pin on `parent`, or 0.
   MapId severed_parent_map;  // The former `parent->map` of a severed parent, if known. Otherwise 0.
   // An upper bound for the number of ancestors, once the flattenings in progress have ended. It
   // omits those from proto::shard_log::ResizeRanges.
@@ -107,6 +107,9 @@ struct MapState {
 
   // Whether no volume, snapshot or clone shows the map, so that it only awaits its removal.
   bool is_unused() const { return !is_writable && retained_versions.empty(); }
+
+  // Whether every version shows exactly the parent.
+  bool has_no_entries() const { return tail.empty() && ranges.empty(); }
 
   // Counts the tail entries up to `last_version`.
   size_t count_tail_entries(Version last_version) const;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/volume_move.h"
+
 namespace caldera {
 namespace {
 
@@ -70,7 +72,7 @@ void decrement_retention(MapState& map, Version version) {
 bool erase_pin(ShardState& state, VolumeId clone) {
   const bool has_pin = state.pins.contains(clone);
   state.pins.erase(clone);
-  if (clone >= state.creation_watermark) {
+  if (clone >= state.creation_watermark && !is_qualified_identifier(clone.value)) {
     state.pin_tombstones.insert(clone);
   }
   return has_pin;
@@ -113,6 +115,38 @@ void begin_flattening(ShardState& state, MapState& map, std::optional<MapReferen
   const Version version = retained.empty() ? map.version : retained.begin()->first;
   map.flattening = Flattening{.version = version, .base = base};
   retain_version(state, map.id, version);
+}
+
+// Returns the map that a move has created for the preceding snapshot, if both still inherit from
+// the same map. The sibling has no entries, so it maps no block that `map` has never mapped.
+const MapState* find_older_sibling(const ShardState& state, const MapState& map) {
+  if (!map.parent || !is_qualified_identifier(map.pin_owner.value)) {
+    return nullptr;
+  }
+  const MapState* older = nullptr;
+  for (uint64_t id = map.id.value; older == nullptr && id % kSiblingGroupSize != 0; --id) {
+    older = state.maps.find(MapId(id - 1));
+  }
+  const bool is_sibling = older != nullptr && is_qualified_identifier(older->pin_owner.value) &&
+                          older->parent && older->parent->shard == map.parent->shard &&
+                          older->parent->map == map.parent->map && *older->parent < *map.parent;
+  return is_sibling && !map.parent->is_severed() && !older->is_writable && !older->flattening &&
+                 older->has_no_entries() && older->retained_versions.contains(older->version)
+             ? older
+             : nullptr;
+}
+
+// Copies only the difference from the older sibling, if there is one. That is flattened next,
+// because its copies would count as differences.
+void start_shared_flattening(ShardState& state, MapId map) {
+  const MapState* const base = find_older_sibling(state, state.maps.get(map));
+  if (base == nullptr || state.maps.get(map).flattening) {
+    start_flattening(state, map);
+    return;
+  }
+  const MapReference reference{state.shard, base->id, base->version};
+  retain_version(state, reference.map, reference.version);
+  begin_flattening(state, modify_map(state, map), reference);
 }
 
 // Whether `map` will inherit from `ancestor` within this shard, once full flattenings have ended.
@@ -269,6 +303,23 @@ void start_partial_flattening(ShardState& state, MapId map, const MapReference& 
   }
 }
 
+void start_flattenings(ShardState& state, const std::set<MapId>& maps) {
+  std::set<MapId> bases;
+  for (const MapId id : maps) {
+    if (const MapState* const base = find_older_sibling(state, state.maps.get(id))) {
+      bases.insert(base->id);
+    }
+  }
+  for (const MapId id : maps) {
+    // The end of another flattening may have dropped a map.
+    const MapState* const map = state.maps.find(id);
+    if (map != nullptr && !map->is_unused() && !bases.contains(id) &&
+        !(map->flattening && is_qualified_identifier(map->pin_owner.value))) {
+      start_shared_flattening(state, id);
+    }
+  }
+}
+
 bool can_advance_flattening_version(const MapState& map) {
   const Version version = map.flattening.value().version;
   return version != map.version && map.retained_versions.at(version) == 1;
@@ -300,6 +351,7 @@ void finish_flattening(ShardState& state, MapId map) {
       *measurement.mutable_parent_reference() = to_proto(modified.parent.value());
     }
   }
+  const bool has_sibling_base = flattening.base && modified.pin_owner != VolumeId();
   const std::optional<MapId> former_parent = release_parent(state, modified);
   modify_map(state, map).parent = flattening.base;  // It takes over the retention.
   if (flattening.base && former_parent != flattening.base->map) {
@@ -312,6 +364,9 @@ void finish_flattening(ShardState& state, MapId map) {
     }
   }
   drop_unused_maps(state, former_parent);
+  if (has_sibling_base) {
+    start_flattenings(state, {flattening.base.value().map});
+  }
 }
 
 void release_version(ShardState& state, MapId map, Version version) {

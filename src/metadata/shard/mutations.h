@@ -10,6 +10,10 @@ namespace caldera {
 // Bounds the maps that a read visits. It is part of the log format.
 inline constexpr uint32_t kMaxChainDepth = 16;
 
+// The maps of a moved volume's snapshots share blocks when they are flattened, if their identifiers
+// have the same quotient. That bounds the resulting chains. It is part of the log format.
+inline constexpr uint64_t kSiblingGroupSize = kMaxChainDepth;
+
 // Returns an existing map for modification.
 MapState& modify_map(ShardState& state, MapId id);
 
@@ -34,6 +38,9 @@ void retain_parent_version(ShardState& state, MapId map, Version version);
 // Has no effect if `map` has no parent, or is already being flattened. It replaces a partial
 // flattening.
 void start_flattening(ShardState& state, MapId map);
+
+// As start_flattening(), but the snapshots of a moved volume keep sharing their blocks.
+void start_flattenings(ShardState& state, const std::set<MapId>& maps);
 
 // Has no effect unless `map` is not being flattened, and inherits from `base` through a parent of
 // its own volume. `base` must still be retained.

@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "metadata/shard/commands.h"
 #include "metadata/shard/mutations.h"
 #include "metadata/shard/response_cache.h"
@@ -115,6 +117,7 @@ Result<proto::Empty> start_generation(ShardState& state,
     MapState& map = modify_map(state, id);
     map.edit_count = first_identifier;
     map.epoch = Epoch(first_identifier);
+    rename_move_pin(state, id);
   }
   return proto::Empty();
 }
@@ -132,6 +135,7 @@ Result<proto::ParentLinks> restore_pins(ShardState& state, const proto::ParentLi
 // Before format version 3, the parent's shard gives the lost version number to other data.
 Result<proto::Empty> sever_parents(ShardState& state, const proto::ParentLinks& request) {
   std::set<VolumeId> clones;
+  std::set<MapId> severed_maps;
   for (const proto::ParentLink& link : request.links()) {
     if (const MapState* const found = state.maps.find(MapId(link.map()));
         found != nullptr && found->parent) {
@@ -142,9 +146,16 @@ Result<proto::Empty> sever_parents(ShardState& state, const proto::ParentLinks& 
       map.parent.value().map = MapId();
       ++map.edit_count;
       clones.insert(map.pin_owner);
+      severed_maps.insert(map.id);
     }
   }
-  detach_if(state, [&](VolumeId volume) { return clones.contains(volume); });
+  // The pins of a moved volume do not have its identifier.
+  detach_if(state, [&](VolumeId volume) {
+    return clones.contains(volume) ||
+           (state.moves.contains(volume) &&
+            std::ranges::any_of(state.list_inheriting_maps(state.volumes.get(volume)),
+                                [&](MapId map) { return severed_maps.contains(map); }));
+  });
   return proto::Empty();
 }
 

@@ -67,6 +67,13 @@ class Shard final : public ShardView {
   Task<Result<proto::ListHiddenVersionsResponse>> list_hidden_versions(
       proto::ListHiddenVersionsRequest request);
 
+  // shard_moves.cc
+  Task<Result<proto::BatchResponse>> export_volumes(proto::shard_log::ExportVolumesRequest request);
+  Task<Result<proto::Empty>> import_volumes(proto::shard_log::ImportVolumesRequest request);
+  Task<Result<proto::Empty>> fence_moves(proto::shard_log::FenceMovesRequest request);
+  // Returns the answer to a request for `volumes` that has failed with kVolumeMoved.
+  Task<Error> redirect_request(std::vector<VolumeId> volumes);
+
  private:
   // Fails with kNotLeader. The result is valid until the next suspension.
   Result<ShardLeader*> get_leader();
@@ -107,6 +114,9 @@ class Shard final : public ShardView {
 
   // Waits for the witnesses of the commits to `map`. Its errors leave the outcome unknown.
   Task<Status> wait_until_map_witnessed(MapId map);
+
+  // Resumes when their destinations have imported `volumes`. Fails as wait_until_drained() does.
+  Task<Status> wait_until_exported(std::vector<VolumeId> volumes);
 
   Task<> follow_leadership();
 

@@ -28,12 +28,14 @@ const AttachmentState* find_group_attachment(const ShardState& state,
   return attachment != nullptr && attachment->is_at_group(request.group()) ? attachment : nullptr;
 }
 
-// Returns null unless the member at `holder_address` had the last lease, and no move has followed.
+// Returns null unless the member at `holder_address` had the last lease, and no move to another
+// member has followed.
 const AttachmentState* find_holder_attachment(const ShardState& state,
                                               const proto::HolderRequest& request) {
   const AttachmentState* const attachment = find_group_attachment(state, request.sender());
   return attachment != nullptr && attachment->holder_address == request.holder_address() &&
-                 attachment->destination_address.empty()
+                 (attachment->destination_address.empty() ||
+                  attachment->destination_address == request.holder_address())
              ? attachment
              : nullptr;
 }
@@ -164,6 +166,7 @@ Task<Result<proto::Empty>> Shard::replace_holder(proto::HolderRequest request) {
   *move.add_targets() = to_proto(attachment->target);
   move.set_group(request.sender().group());
   move.set_nbd_address(request.sender().nbd_address());
+  move.set_is_pinned(true);  // The balancer cannot see why the running holder was unsuitable.
   CO_RETURN_IF_ERROR(co_await replica_.propose(commands::kMoveAttachments, move));
   co_return proto::Empty();
 }

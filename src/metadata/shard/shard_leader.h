@@ -7,13 +7,15 @@
 #include "metadata/shard/lease_tracker.h"
 #include "metadata/shard/range_pager.h"
 #include "metadata/shard/source_retainer.h"
+#include "metadata/shard/volume_exporter.h"
 
 namespace caldera {
 
 // The volatile state and the background work of a replica during one term as leader.
 class ShardLeader final : private ShardObserver {
  public:
-  // Notifies `leases_changed` whenever an attachment lease is revoked, released or expired.
+  // Notifies `leases_changed` whenever an attachment lease is revoked, released or expired, and
+  // whenever the pending exports change.
   ShardLeader(ShardReplica& replica, ClusterClient& cluster, const ShardOptions& options,
               WaitQueue& leases_changed);
   ~ShardLeader() override;
@@ -35,6 +37,7 @@ class ShardLeader final : private ShardObserver {
   void record_unreferenced_fragment(NodeId node, const FragmentId& fragment) override;
   void record_revocation(SessionId session, LeaseId lease) override;
   void record_lease_end() override;
+  void record_export_change() override { leases_changed_.notify_all(); }
 
   Task<> follow_format_version();
   Task<> log_witnessed_positions();
@@ -58,6 +61,7 @@ class ShardLeader final : private ShardObserver {
   SourceRetainer sources_{replica_, cluster_, options_};
   FragmentAdmission admission_{replica_, cluster_, term_};
   RangePager range_pager_;
+  VolumeExporter exporter_{replica_, cluster_, history_guard_, leases_changed_};
   TaskScope tasks_;
 };
 

@@ -67,6 +67,11 @@ std::vector<AttachmentId> ShardState::list_held_attachments(SessionId session) c
   return held;
 }
 
+bool ShardState::is_drained(VolumeId volume) const {
+  const auto target = draining_targets.lower_bound({.volume = volume});
+  return target == draining_targets.end() || target->volume != volume;
+}
+
 std::string ShardState::format_target(const AttachmentTarget& target) const {
   const std::string& volume = volumes.get(target.volume).name;
   return target.snapshot.empty() ? volume : fmt::format("{}@{}", volume, target.snapshot);

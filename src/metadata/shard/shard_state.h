@@ -14,6 +14,7 @@
 #include "metadata/shard/attachment_clients.h"
 #include "metadata/shard/map_state.h"
 #include "metadata/shard/reference_index.h"
+#include "metadata/shard/shard_log.pb.h"
 #include "metadata/shard/snapshot_list.h"
 #include "metadata/shard/source_table.h"
 #include "protocol/export_name.h"
@@ -62,6 +63,13 @@ struct AttachmentState {
                : clients.ownership;
   }
 
+  // See proto::MoveAttachmentsRequest.
+  bool may_move_automatically() const {
+    const Ownership& ownership = clients.ownership;
+    return is_held && holder_address != pinned_address && ownership.owner &&
+           !ownership.owner->is_direct() && ownership.waiters.empty();
+  }
+
   // Returns the client of the owner, unless that is disconnected.
   std::optional<ClientId> find_active_owner() const {
     const Ownership& ownership = clients.ownership;
@@ -95,6 +103,7 @@ struct AttachmentState {
   std::string holder_token;
   std::string holder_address;       // Where the other members of a gateway group reach the holder.
   std::string destination_address;  // The member that a move has reserved the next lease for.
+  std::string pinned_address;       // The member that an operator has moved the attachment to.
   AttachmentClients clients;
   WriteRecordTable write_records;  // From format version 3 on.
 };
@@ -143,6 +152,11 @@ struct ShardTables {
   CopyOnWriteTable<VolumeId, PinState> pins;  // By clone.
   // Pins in other shards whose clone's map is gone.
   std::map<VolumeId, ShardId> pending_unpins;
+  // The last move of each volume that has entered or left the shard.
+  CopyOnWriteTable<VolumeId, proto::shard_log::MoveRecord> moves;
+  CopyOnWriteTable<AttachmentId, VolumeId> moved_attachments;  // Those that have left.
+  uint64_t min_export_operation = 0;  // For both, see proto::shard_log::FenceMovesRequest.
+  uint64_t min_import_operation = 0;
   // Identifiers below the watermark or in a tombstone set can no longer be created or pinned.
   VolumeId creation_watermark;
   std::set<VolumeId> volume_tombstones;
@@ -166,6 +180,8 @@ class ShardObserver {
   virtual void record_revocation(SessionId session, LeaseId lease) = 0;
   // A revoked lease was released or has expired.
   virtual void record_lease_end() = 0;
+  // ShardState::pending_exports has changed.
+  virtual void record_export_change() {}
 };
 
 struct ShardState : ShardTables {
@@ -181,6 +197,7 @@ struct ShardState : ShardTables {
   ReferenceIndex references;
   uint64_t tail_entry_count = 0;
   std::set<MapId> unused_maps;  // Too large to drop in one command.
+  std::set<VolumeId> pending_exports;
   std::set<std::pair<SessionId, AttachmentId>> current_leases;
   std::multiset<AttachmentTarget> draining_targets;  // One for each unexpired revoked lease.
 
@@ -203,6 +220,9 @@ struct ShardState : ShardTables {
   std::set<MapId> list_inheriting_maps(const VolumeState& volume) const;
 
   std::vector<AttachmentId> list_held_attachments(SessionId session) const;
+
+  // Whether no revoked lease can still serve reads of `volume` or of its snapshots.
+  bool is_drained(VolumeId volume) const;
 
   // Returns VOLUME or VOLUME@SNAPSHOT. The volume must exist.
   std::string format_target(const AttachmentTarget& target) const;

@@ -7,6 +7,7 @@
 #include "base/scope_exit.h"
 #include "metadata/shard/checkpoint.h"
 #include "metadata/shard/invariants.h"
+#include "metadata/shard/moved_volumes.h"
 #include "metadata/shard/response_cache.h"
 #include "protocol/request_id.h"
 
@@ -90,7 +91,10 @@ void ShardStateMachine::add_handler(commands::Command<Request, Response> command
     state_.request_index =
         state_.format_version >= kFormatVersion3 ? find_request_index(request) : 0;
     const ScopeExit reset_request_index([this] { state_.request_index = 0; });
-    const auto apply_command = [&] { return encode_result(command.apply(state_, request)); };
+    const auto apply_command = [&] {
+      const Status status = check_volumes_present(state_, request);
+      return status ? encode_result(command.apply(state_, request)) : encode_error(status.error());
+    };
     if constexpr (requires { request.request_id(); }) {
       if (!request.request_id().empty()) {
         auto result = apply_once(state_, command.type, request.request_id(), apply_command);

@@ -6,7 +6,7 @@
 #include <boost/multi_index_container.hpp>
 #include <string>
 
-#include "protocol/identifiers.h"
+#include "protocol/map_types.h"
 
 namespace caldera {
 
@@ -22,6 +22,7 @@ struct SnapshotState {
   // The request indexes of its creation and of its newest attach, or 0. See protocol/request_id.h.
   uint64_t request_index = 0;
   uint64_t attach_index = 0;
+  MapReference origin;  // Its version before the first move between shards. Otherwise empty.
 };
 
 struct SnapshotsByName {};

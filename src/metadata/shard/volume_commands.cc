@@ -98,22 +98,6 @@ Status check_deletable(const ShardState& state, const VolumeState& volume) {
   return {};
 }
 
-// Fails for a copy of a request that the volume has refused, and for one that a later operation has
-// superseded. A former leader of the cluster group can send either at any time.
-Status admit_operation(ShardState& state, VolumeId id, uint64_t operation) {
-  if (state.format_version < kFormatVersion3 || operation == 0) {
-    return {};
-  }
-  VolumeState& volume = state.volumes.get_mutable(id);
-  if (operation <= volume.last_operation) {
-    return make_error(ErrorCode::kConflict,
-                      "volume '{}' has refused operation {}: last_operation={}", volume.name,
-                      operation, volume.last_operation);
-  }
-  volume.last_operation = operation;
-  return {};
-}
-
 Status delete_volume(ShardState& state, uint64_t identifier, uint64_t operation) {
   const VolumeId id(identifier);
   if (state.volumes.contains(id)) {
@@ -192,6 +176,20 @@ Status rollback_volume(ShardState& state, const proto::Target& target) {
 }
 
 }  // namespace
+
+Status admit_operation(ShardState& state, VolumeId id, uint64_t operation) {
+  if (state.format_version < kFormatVersion3 || operation == 0) {
+    return {};
+  }
+  VolumeState& volume = state.volumes.get_mutable(id);
+  if (operation <= volume.last_operation) {
+    return make_error(ErrorCode::kConflict,
+                      "volume '{}' has refused operation {}: last_operation={}", volume.name,
+                      operation, volume.last_operation);
+  }
+  volume.last_operation = operation;
+  return {};
+}
 
 Result<proto::BatchResponse> create_volumes(ShardState& state,
                                             const proto::CreateVolumesRequest& request) {

@@ -4,6 +4,7 @@
 #include "metadata/shard/usage_queries.h"
 #include "protocol/trash_name.h"
 #include "protocol/volume_methods.h"
+#include "protocol/volume_move.h"
 
 namespace caldera::queries {
 namespace {
@@ -47,18 +48,24 @@ proto::VolumeInfo describe_volume(const ShardState& state, VolumeId id, const Vo
   if (const AttachmentState* const attachment = state.attachments.find(volume.attachment)) {
     info.set_gateway(attachment->gateway);
     info.set_is_shared(attachment->is_shared);
+    info.set_may_change_holder(attachment->may_move_automatically());
     describe_clients(*attachment, *info.mutable_clients());
     if (attachment->is_held) {
       info.set_holder(state.sessions.get(attachment->session).owner);
     }
   }
   info.set_snapshot_count(volume.snapshots.size());
+  info.set_last_operation(volume.last_operation);
+  info.set_has_earlier_maps(state.moves.contains(id) &&
+                            std::ranges::any_of(state.list_inheriting_maps(volume), [&](MapId map) {
+                              return is_qualified_identifier(state.maps.get(map).pin_owner.value);
+                            }));
   info.set_is_protected(volume.is_protected);
   describe_volume_usage(state, volume, info);
   info.set_map(volume.map.value);
   info.set_chain_depth(state.maps.get(volume.map).chain_depth);
   describe_flattening(state, volume, info);
-  info.set_attachment(volume.attachment.value);
+  info.set_attachment(qualify_identifier(state.shard, volume.attachment.value));
   if (volume.attributes) {
     *info.mutable_attributes() = *volume.attributes;
   }
@@ -79,13 +86,16 @@ proto::SnapshotInfo describe_snapshot(const ShardState& state, VolumeId volume,
   info.set_name(snapshot.name);
   info.set_created_at_ms(snapshot.created_at_ms);
   info.set_request_index(snapshot.request_index);
-  info.set_attachment(snapshot.attachment.value);
+  info.set_attachment(qualify_identifier(state.shard, snapshot.attachment.value));
   info.set_size_bytes(snapshot.size_bytes);
   if (const AttachmentState* const attachment = state.attachments.find(snapshot.attachment)) {
     info.set_gateway(attachment->gateway);
     describe_clients(*attachment, *info.mutable_clients());
   }
   *info.mutable_reference() = to_proto(MapReference{state.shard, snapshot.map, snapshot.version});
+  if (snapshot.origin != MapReference()) {
+    *info.mutable_origin() = to_proto(snapshot.origin);
+  }
   return info;
 }
 

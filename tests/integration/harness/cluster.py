@@ -88,7 +88,7 @@ class Cluster:
         return sum((node["counters"] or {}).get(counter, 0)
                    for node in nodes if role in (None, node["role"]))
 
-    def set_config_value(self, name: str, key: str, value: str) -> None:
+    def set_config_value(self, name: str, key: str, value: str | int) -> None:
         """Edits a node's configuration file, which it reads at its next start."""
         path = self.directory / f"config/{name}.toml"
         config = tomllib.loads(path.read_text()) | {key: value}

@@ -41,7 +41,7 @@ def write_until_full(client: Client, timeout_seconds: float) -> int:
                 if try_write(client, timeout_seconds, offset, MIB) != "ok")
 
 
-def reconfigure_nodes(cluster: Cluster, *names: str, **settings: str) -> None:
+def reconfigure_nodes(cluster: Cluster, *names: str, **settings: str | int) -> None:
     for name in names:
         for key, value in settings.items():
             cluster.set_config_value(name, key, value)

@@ -1,0 +1,84 @@
+"""The cluster moves volumes between shards and gateways without an operator."""
+
+from collections.abc import Callable
+
+from harness.client import ModelClient
+from harness.cluster import Cluster
+from harness.gateway_group import find_holder
+from harness.load import repeat_in_background, run_bench
+from harness.scenarios import SMALL_CLUSTER, reconfigure_nodes
+from harness.waiting import wait_until
+from test_hypervisor_settings import attach_through_relay
+
+
+def configure_balancer(cluster: Cluster, **settings: int) -> None:
+    reconfigure_nodes(cluster, *cluster.get_node_names("metadata"),
+                      balance_interval_seconds=1, **settings)
+
+
+def get_shards(cluster: Cluster) -> dict[str, int]:
+    return {volume["name"]: volume["shard"] for volume in cluster.run_json("volume", "list")}
+
+
+def test_active_volumes_of_a_gateway_join_the_pinned_one(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(**SMALL_CLUSTER | {"shards": 5})
+    configure_balancer(cluster)
+    names = ["a", "b", "c", "pinned", "idle"]
+    cluster.run("volume", "create", *names, "--size", "1M")
+    for shard, name in enumerate(names, 1):
+        cluster.run("volume", "move", name, "--shard", shard,
+                    *([] if name == "pinned" else ["--no-pin"]))
+    *uris, idle_uri = cluster.run("volume", "attach", *names).stdout.split()
+    idle_volume = ModelClient(idle_uri)
+    state_path = cluster.directory / "bench-state"
+    with repeat_in_background(lambda: run_bench(uris, "--writes=0.5", "--rate=500", "--duration=4",
+                                                "--read-back", f"--state={state_path}")):
+        wait_until(lambda: get_shards(cluster) == dict.fromkeys(names, 4) | {"idle": 5},
+                   "the active volumes are in one shard")
+    idle_volume.verify()
+
+
+def test_hot_gateway_gives_up_only_a_volume_with_a_relay(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
+    configure_balancer(cluster, hot_iops=1)
+    cluster.run("volume", "create", "relayed", "direct", "--size", "1M")
+    direct = ModelClient(cluster.attach("direct", "--gateway", "gateway-0"))
+    relayed = ModelClient(attach_through_relay(cluster, "relayed", "--gateway", "gateway-0"))
+
+    def modify_volumes() -> None:
+        relayed.write_at(0, 4096)
+        direct.write_at(0, 4096)
+
+    with repeat_in_background(modify_volumes):
+        wait_until(lambda: find_holder(cluster, "relayed") == "gateway-1", "the volume moves")
+    assert find_holder(cluster, "direct") == "gateway-0"
+    for volume in relayed, direct:
+        assert volume.client.read_all() == volume.contents
+
+
+def test_volume_returns_after_a_failover_unless_an_operator_has_moved_it(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2, "shards": 2})
+    configure_balancer(cluster)
+    names = ["failed-over", "moved"]
+    cluster.run("volume", "create", *names, "--size", "1M")
+    volumes = [ModelClient(attach_through_relay(cluster, name, "--gateway", "gateway-0"))
+               for name in names]
+
+    def modify_volumes() -> None:
+        for volume in volumes:
+            volume.write_at(0, 4096)
+
+    modify_volumes()
+    cluster.run("volume", "move", *names, "--shard", 2)
+    cluster.run("volume", "move", "moved", "--gateway", "gateway-1")
+    with repeat_in_background(modify_volumes):
+        cluster.kill_nodes("gateway-0")
+        wait_until(lambda: find_holder(cluster, "failed-over") == "gateway-1", "the failover")
+        cluster.start_nodes("gateway-0")
+        wait_until(lambda: find_holder(cluster, "failed-over") == "gateway-0", "the return")
+    assert find_holder(cluster, "moved") == "gateway-1"
+    for volume in volumes:
+        assert volume.client.read_all() == volume.contents

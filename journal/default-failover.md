@@ -16,6 +16,8 @@ Takeover, forwarding and moves are those of configured groups, so the lease prot
 promises of 0.3.0 to direct clients:
 
 - No other gateway takes a volume whose owner is direct. It would have survived a pause, and may be unable to reconnect.
+  A guest that a relay has inherited from 0.3.0 has the instance of a direct client, and at first got no failover. The `Ownership` now
+  marks it. A new instance was rejected, because an idle guest would not take the lock over, and its exit would not release it.
 - Only a forwarded connection proves its liveness by reconnecting. The forwarder names itself in an NBD option.
 - The close of a forwarded direct connection allows no takeover. A forwarder's death used to fence a running guest that way. Passing the
   client's real close on was rejected: the forwarder copies bytes, and a separate report could arrive after a reconnection.

@@ -17,6 +17,10 @@ std::unexpected<Error> make_refusal(ClientInstance instance) {
   return make_error(ErrorCode::kFenced, "client {} is not the owner", instance.client);
 }
 
+bool is_inherited_guest(const OwnershipLock::Connection& connection) {
+  return connection.peer == OwnershipLock::Peer::kRelay && connection.instance.is_direct();
+}
+
 }  // namespace
 
 Task<Status> OwnershipLock::add_connection(Connection& connection) {
@@ -26,7 +30,7 @@ Task<Status> OwnershipLock::add_connection(Connection& connection) {
   connections_.push_back(connection);
   last_connected_client_ = std::max(last_connected_client_, connection.instance.client);
   if (connection.peer == Peer::kDirect) {
-    co_return co_await record_owner_connection(connection.instance);
+    co_return co_await record_owner_connection(connection.instance, /*is_inherited=*/false);
   }
   co_return Status();
 }
@@ -70,17 +74,19 @@ Task<Status> OwnershipLock::identify_connection(Connection& connection, uint64_t
   connection.peer = Peer::kRelay;
   connection.instance.id = instance_id;
   volume_.notify_ownership_waiters();
-  CO_RETURN_IF_ERROR(co_await record_owner_connection(connection.instance));
+  CO_RETURN_IF_ERROR(
+      co_await record_owner_connection(connection.instance, is_inherited_guest(connection)));
   co_return volume_.check_not_fenced(connection.instance);
 }
 
-Task<Status> OwnershipLock::record_owner_connection(ClientInstance instance) {
-  if (is_idle() && !volume_.get_ownership().min_takeover_client) {
+Task<Status> OwnershipLock::record_owner_connection(ClientInstance instance, bool is_inherited) {
+  if (!is_inherited && is_idle() && !volume_.get_ownership().min_takeover_client) {
     co_return Status();
   }
-  const Future<Status> result = start_transition([this, instance](Ownership& state) {
+  const Future<Status> result = start_transition([this, instance, is_inherited](Ownership& state) {
     if (state.owner == instance && has_connection(instance)) {
       state.min_takeover_client.reset();
+      state.is_owner_inherited |= is_inherited;
     }
   });
   co_return co_await result.wait();
@@ -157,6 +163,9 @@ std::optional<Verdict> OwnershipLock::record_write(Ownership& ownership,
       });
   Ownership next = ownership;
   const Verdict verdict = next.record_write(writer, is_owner_connected);
+  if (verdict == Verdict::kAccepted) {
+    next.is_owner_inherited = is_inherited_guest(connection);
+  }
   if (connection.live_write_count == write_count_) {
     replace_older_connections(connection);
   } else if (verdict == Verdict::kAccepted) {

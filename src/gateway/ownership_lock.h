@@ -93,7 +93,7 @@ class OwnershipLock {
   // Returns nothing, and changes nothing, if only a liveness check is missing for kAccepted.
   std::optional<Ownership::Verdict> record_write(Ownership& ownership,
                                                  const Connection& connection);
-  Task<Status> record_owner_connection(ClientInstance instance);
+  Task<Status> record_owner_connection(ClientInstance instance, bool is_inherited);
   void replace_older_connections(const Connection& successor);
   void end_instance_writes(ClientInstance instance, std::string_view reason);
   bool has_connection(ClientInstance instance) const;

@@ -108,7 +108,7 @@ void Ownership::fence_owner() {
 
 void Ownership::set_owner(std::optional<ClientInstance> instance) {
   owner = instance;
-  is_owner_designated = false;
+  is_owner_designated = is_owner_inherited = false;
   min_takeover_client.reset();
   std::erase(waiters, instance);
 }
@@ -120,6 +120,7 @@ proto::Ownership to_proto(const Ownership& ownership) {
     encode_instance(*ownership.owner, *message.mutable_owner());
   }
   message.set_is_owner_designated(ownership.is_owner_designated);
+  message.set_is_owner_inherited(ownership.is_owner_inherited);
   if (ownership.min_takeover_client) {
     message.set_min_takeover_client(ownership.min_takeover_client->value);
   }
@@ -134,7 +135,8 @@ proto::Ownership to_proto(const Ownership& ownership) {
 
 Ownership from_proto(const proto::Ownership& message) {
   Ownership ownership{.revision = message.revision(),
-                      .is_owner_designated = message.is_owner_designated()};
+                      .is_owner_designated = message.is_owner_designated(),
+                      .is_owner_inherited = message.is_owner_inherited()};
   if (message.has_owner()) {
     ownership.owner = decode_instance(message.owner());
   }

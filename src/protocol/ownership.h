@@ -54,6 +54,9 @@ struct Ownership {
   uint64_t revision = 0;  // Increases with each stored change, so a late copy of one has no effect.
   std::optional<ClientInstance> owner;
   bool is_owner_designated = false;  // By a handover, and no instance of its client has written.
+  // The owner has instance 0 but a relay, which has inherited it from release 0.3.0. Only the
+  // choice of the holder depends on it.
+  bool is_owner_inherited = false;
   // Set while a direct owner is disconnected. This client and all later ones may take over.
   std::optional<ClientId> min_takeover_client;
   std::vector<ClientInstance> waiters;  // In the order of their first writes.

@@ -3,11 +3,13 @@
 import shlex
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from harness.client import Client, expect_nbd_error
 from harness.cluster import MIB, Cluster
+from harness.gateway_group import NBD_PORT, find_holder
 from harness.relay import (attach_for_qemu, begin_write, get_relay, has_output, pause_process,
                            read_output, restart_relay, run_guest, run_io, write_pattern)
 from harness.releases import run_release
@@ -93,6 +95,31 @@ def test_resumed_source_fences_a_write_that_awaited_the_upgrade(old_cluster, is_
         source.write(0, b"later!")
         assert "not permitted" in read_output(destination)
         assert source.read(0, 6) == b"later!"
+
+
+@pytest.mark.parametrize("is_idle, steps", [(False, ("relay", "finalize")),
+                                            (True, ("finalize", "relay"))])
+def test_inherited_writer_fails_over(scratch_directory, is_idle, steps):
+    with run_release("0.3.0", scratch_directory, **SMALL_CLUSTER | {"gateways": 2}) as old_cluster:
+        old_cluster.run("volume", "create", "vm", "--size", MIB)
+        old_cluster.attach("vm", "--gateway", "gateway-0")
+        cluster = Cluster(old_cluster.directory)
+        with run_guest(attach_for_qemu(old_cluster)) as writer:
+            assert "wrote" in write_pattern(writer, 1)
+            upgrade_cluster(cluster, CLUSTER_STEPS[:-1])
+            command = "read -P 1 0 4k" if is_idle else "write -P 1 0 4k"
+            for step in steps:
+                upgrade_cluster(cluster, [step])
+                assert "fail" not in run_io(writer, command), step
+            path = Path(get_relay(cluster)["socket"]).with_suffix(".gateways")
+            address = f"{cluster.get_nodes()['gateway-1']['host']}:{NBD_PORT}"
+            wait_until(lambda: run_io(writer, command) and path.exists()
+                       and address in path.read_text().split(), "the relay knows gateway-1")
+            assert "fail" not in run_io(writer, command)
+            cluster.kill_nodes("gateway-0")
+
+            assert "wrote" in write_pattern(writer, 2)
+            assert find_holder(cluster, "vm") == "gateway-1"
 
 
 @pytest.mark.parametrize("kills_store", [False, True])

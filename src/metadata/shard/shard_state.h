@@ -87,7 +87,8 @@ struct AttachmentState {
   // the address in its URI.
   bool has_direct_owner() const {
     const Ownership& ownership = clients.ownership;
-    return find_active_owner() && ownership.owner->is_direct() && !ownership.is_owner_designated;
+    return find_active_owner() && ownership.owner->is_direct() && !ownership.is_owner_designated &&
+           !ownership.is_owner_inherited;
   }
 
   AttachmentTarget target;

@@ -24,7 +24,14 @@ TEST(BatchPacerTest, TheIntervalOfManyVolumesFollowsTheLatency) {
 
 TEST(BatchPacerTest, TheIntervalShrinksAgainWhenWritesAreSlow) {
   EXPECT_GT(get_interval(100, 2500us), 3500us);
-  EXPECT_EQ(get_interval(100, 1s), 2500us);
+  EXPECT_EQ(get_interval(100, 4ms), 2500us);
+}
+
+TEST(BatchPacerTest, TheIntervalOfVerySlowWritesIsHalfOfTheirLatencyUpToTheMaximum) {
+  EXPECT_EQ(std::chrono::round<std::chrono::microseconds>(get_interval(100, 6ms)), 3ms);
+  EXPECT_EQ(std::chrono::round<std::chrono::microseconds>(get_interval(100, 1s)),
+            BatchPacer::kMaxInterval);
+  EXPECT_EQ(get_interval(2, 1s), 150us);
 }
 
 TEST(BatchPacerTest, DefersInputOnlyAfterALargeBatchOfManyVolumes) {

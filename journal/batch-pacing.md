@@ -171,3 +171,34 @@ Reading once for each batch is the cheapest, but on an idle machine it would add
 target is 1.4 ms. A saturated thread already reads many requests at once, so the polls gain little at that rate. At 25,000 ops/s
 they reduce the rounds that confirm reads from 2,200 to 900 a second. At 5,000 ops/s, the first bound alone reduced the batches
 from 557 to 243 a second with an interval of 4 ms, and to about 360 with the third.
+
+## Half of a slow write
+
+The main job ran at full size and 50,000 ops/s on an idle VM, with disks of 4 GiB so that little was cleaned. The variants took turns in a fixed order, in
+phases of 2 s, and each figure is the median of four. Storage nodes had two log writes in flight, as in `server-cost.md`. "A" polls the clients after the other work
+of an iteration, and offloads all large sends, and the others above 50% utilization. The p99 of one variant ranged from 12 to 18 ms, with outliers.
+
+| Variant | Operations for each core second | Write p50 / p99, ms | Read p50, ms | Gateway, us |
+|---|---|---|---|---|
+| Unchanged | 12,100 | 9.5 / 20.3 | 3.5 | 33.5 |
+| Only the earlier offloading | 12,200 | 8.7 / 15.1 | 3.2 | 33.6 |
+| Only the later polls | 12,400 | 9.4 / 14.7 | 3.3 | 33.3 |
+| A | 12,500 | 9.2 / 15.0 | 3.2 | 33.3 |
+| **A, an interval of 3 ms, and two polls in it** | 13,000 | 9.0 / 15.5 | 3.1 | 32.4 |
+| A, 2 ms | 13,000 | 11.2 / 32 | 3.1 | 33.2 |
+| A, 2 ms with one poll | 13,000 | 9.9 / 18.7 | 3.8 | 32.0 |
+| A, 1.5 ms and a third batch in flight | 11,900 | 10.0 / 57 | 3.3 | 34.4 |
+| A, polls every 0.7 ms | 11,700 | 8.7 / 15.1 | 2.9 | 35.1 |
+| A, no read waits for an append | 11,700 | 9.0 / 15.4 | 3.1 | 34.8 |
+| A, six senders | 12,400 | 9.1 / 15.7 | 3.2 | 34.7 |
+| A, two senders with twice the work for each wakeup | 12,600 | 9.2 / 14.4 | 3.5 | 32.0 |
+| A, helpers in `SCHED_BATCH` | 12,300 | 9.6 / 15.6 | 3.3 | 33.1 |
+| A, the volume thread alone on a core | 12,400 | 9.4 / 14.7 | 2.9 | 33.1 |
+
+The guess was that shorter intervals and earlier sends would buy a p99 of 10 ms. They did not: in two of three rows with a shorter interval, appends took twice as long at the nodes.
+A longer one cost no latency, and saved 4%. So the interval is now at least half of L, which allows two overlapping batches, and polls are up to 1.6 ms apart.
+The rule was not timed by itself. It changes nothing below an L of 5 ms, and in the two calm runs of [the main job](time-of-the-main-job.md#after) the rate of
+batches stayed at 329 a second.
+
+A was not kept. It lowered the p50 by 0.6 ms at 35,000 ops/s and by 0.3 ms at 25,000, for 2% and 6% more CPU time. A separate cluster with huge pages for all heaps
+(`MALLOC_CONF=thp:always`) reached 13,200 operations for each core and 7.7 / 12.5 ms. That did not alternate, and its memory was not measured, so it is only a lead.

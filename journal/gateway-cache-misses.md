@@ -16,4 +16,7 @@ The figures are shares of the thread's samples, in two consecutive profiles on a
 | A commit's result first loads the index entries, the replaced items and the requests of all its writes | 13.8% | 12.5% |
 | The block cache has 32 tables, so a rehash moves a small part of it | One pause of 9 ms in 8 s | None seen |
 
+On an idle VM, the gateway took 32 us for each operation afterwards and 33 to 35 before, on another VM. The guess was a quarter of the thread. But most misses are in the
+objects of each connection and in the kernel's sockets, whose addresses are not known in advance.
+
 Boost's flat map has no `prefetch()`, so the large tables use Abseil's. Their order is not deterministic, and nothing depends on it.

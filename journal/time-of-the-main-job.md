@@ -18,7 +18,7 @@ release 0.3.0 (4030d15). They end at 84% of the raw space, **before cleaning sta
 | CPU time for each operation | 54 us | The same: storage 25, gateway 21, metadata 4, cleaning 4 |
 | The disk's busy share | 45% | 440 of 2,900 MB/s, 7,700 of 30,000 durable writes a second, and 4,200 of 104,000 reads, added up |
 
-## Before the changes of this page
+## Before
 
 | Each run | 0.3.0 | With one volume thread and parallel witnesses |
 |---|---|---|
@@ -53,9 +53,56 @@ The next table is of the first run, in cores. The first four columns split the C
 
 ### Why the last ones were last
 
-**The regression of the latency is the gateway's one volume thread, not the witnesses or the paced destages.** In the slow run, the servers
+**The regression of the latency is most likely the gateway's one volume thread.** No run removed the witnesses or the paced destages. In the slow run, the servers
 needed 0.5 to 0.9 ms more for a stage, and the gateway saw 3 ms more. Even a confirmation, which touches no disk, took 2.5 ms. A profile on another
 machine showed the thread 93% busy, at 18 us for each operation, mostly in cache misses. So a slightly slower host puts it behind.
 Release 0.3.0 had spread this load over several threads, at a higher cost.
 
 The parallel witnesses lengthen the Raft round by 0.8 ms on the shared disk, and shorten the commit by 0.4 ms.
+
+## After
+
+The same command ran on another VM of that type, with [prefetching](gateway-cache-misses.md), a
+[longer interval for slow writes](batch-pacing.md#half-of-a-slow-write) and the servers' changes in `server-cost.md`.
+
+| Each run | 0.3.0 | After | The limit |
+|---|---|---|---|
+| Write p50, ms | 8.7, 9.4, 9.6 | 7.9, 7.8, 9.2 | 4.5 |
+| Write p99, ms | 17.3, 109, 23.3 | 14.2, 14.3, 26.0 | 7.5 |
+| Longest write, ms | 226, 322, 111 | 24, 23, 169 | |
+| Read p50, ms | 2.5, 2.7, 2.7 | 2.9, 2.9, 3.2 | 0.6 |
+| Read p99, ms | 8.8, 9.2, 7.9 | 7.3, 7.3, 8.8 | 2.4 |
+| Operations a second for each core | 11,367, 10,989, 10,308 | 12,457, 12,502, 12,506 | 18,500 |
+| Steal time, cores | 0.01, 0.01, 0.11 | 0.01, 0.01, 0.01 | |
+
+| Stage, in ms as p50 / p90 / p99 | First run | Third run |
+|---|---|---|
+| **Write:** the oldest write of a batch waits for it | 1.7 / 3.3 / 4.1 | 1.9 / 3.6 / 5.2 |
+| All 11 appends, at the gateway | 2.7 / 3.8 / 6.3 | 2.9 / 4.0 / 8.2 |
+| One append, at its node | 0.9 / 1.8 / 2.2 | 1.2 / 1.9 / 5.7 |
+| The commit, at the gateway | 2.7 / 4.0 / 7.6 | 3.0 / 5.5 / 8.2 |
+| Its Raft round, at the leader | 1.6 / 3.0 / 4.1 | 1.8 / 3.6 / 6.8 |
+| **Read:** its confirmation, at the gateway | 0.9 / 1.8 / 3.5 | 1.0 / 1.9 / 3.8 |
+| A disk read at its node | 0.7 / 1.5 / 2.0 | 0.8 / 1.8 / 18 |
+
+| Cores, in the first run | User code | Network stack | Disk stack | Other kernel | Runnable, without a core | Waits for the disk |
+|---|---|---|---|---|---|---|
+| Gateway | 0.74 | 0.70 | 0 | 0.14 | 0.29 | 0 |
+| 12 storage nodes | 0.94 | 0.23 | 0.23 | 0.25 | 0.82 | 41% of each node's time |
+| 7 metadata nodes | 0.38 | 0.21 | 0.05 | 0.10 | 0.26 | 16% |
+
+The slow writes of the third run waited for the shared disk: reads at the nodes got slow, and confirmations did not. The volume thread
+fell behind in none of the three runs, but that is few, and it is still about 80% busy.
+
+**The p50, the p99 and the CPU time are within twice the limit in the two calm runs, and the read p50 is not. The targets of 20,000
+operations for each core and of a p99 of 10 ms are missed.**
+
+## What stands in the way
+
+| Obstacle | Measurement |
+|---|---|
+| A batch has a high fixed cost, and waiting for a larger one adds latency. | 8,000, 9,800, 12,100 and 16,700 operations for each core at 25,000, 35,000, 50,000 and 70,000 ops/s. No median p99 was below 12 ms. |
+| Most of the volume thread's time does not depend on the rate. | It is 79% busy at 25,000 ops/s and 87% at 70,000. With all sends offloaded above 50%, it is still 67% busy at 25,000. |
+| Each reply of a node or shard therefore waits for that thread. | A confirmation takes 1.0 ms, and a whole uncached read on an idle gateway 0.3 ms. A write has two such round trips. |
+| Replies to clients and appends wake sleeping processes, which is expensive in a VM. | The senders take 14 of the gateway's 33 us. |
+| All nodes of this rig share one disk. | The 11 appends take 2.5 ms, and their mean at the nodes is 1.0 ms. |

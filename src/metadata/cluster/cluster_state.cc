@@ -75,6 +75,19 @@ Status check_move_allowed(const ClusterState& state) {
   return {};
 }
 
+Status begin_operation(ClusterState& state, uint64_t index,
+                       const Command::BeginOperation& command) {
+  if (state.history.is_reconciling()) {
+    return make_error(ErrorCode::kBusy, "the recovery of the metadata is unfinished");
+  }
+  const proto::ChangeVolumesRequest& request = command.request();
+  RETURN_IF_ERROR(state.schedules.check_running(request.snapshot().run()));
+  if (request.has_move() && state.directory.find_outcome(request.request_id()) == nullptr) {
+    RETURN_IF_ERROR(check_move_allowed(state));
+  }
+  return state.directory.begin_operation(index, command, state.shards.size());
+}
+
 }  // namespace
 
 Status validate_shard_count(uint32_t shard_count) {
@@ -187,16 +200,7 @@ Status ClusterState::dispatch_command(uint64_t index, const Command& command) {
       }
       return {};
     case Command::kBeginOperation:
-      if (history.is_reconciling()) {
-        return make_error(ErrorCode::kBusy, "the recovery of the metadata is unfinished");
-      }
-      RETURN_IF_ERROR(
-          schedules.check_running(command.begin_operation().request().snapshot().run()));
-      if (const auto& request = command.begin_operation().request();
-          request.has_move() && directory.find_outcome(request.request_id()) == nullptr) {
-        RETURN_IF_ERROR(check_move_allowed(*this));
-      }
-      return directory.begin_operation(index, command.begin_operation(), shards.size());
+      return begin_operation(*this, index, command.begin_operation());
     case Command::kRemoveShard:
       RETURN_IF_ERROR(require_format_version(format_version, kFormatVersion4, "removing a shard"));
       return directory.remove_shard(command.remove_shard(), shards.size());

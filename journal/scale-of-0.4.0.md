@@ -9,3 +9,5 @@ On one machine, all nodes share one disk, one clock and a network without delay,
 2. **7,650 nodes.** Does the control plane of the real installation survive a cold start, the loss of its leader and a rack's restart?
    Its processes and connections do not fit into one machine's memory.
 3. **1,000 machines, only if those pass.** How much of the rate for each machine remains, and do the commands and checks that failed with 0.1.0 pass?
+
+The first two passed. No more than 500 machines were available, so the third question was put to 500.

@@ -2,6 +2,7 @@
 
 Each entry records one design decision: the problem, the options, their numbers, and what failed. An entry describes the
 code of its time, and [the manual](../docs) the current one. [bugs/](bugs) has one entry for each bug.
+Commit 5e7745e8 combines the first part of the work on 0.4.0, so the commits that entries name from that part no longer exist.
 
 ## The write path
 
@@ -10,6 +11,7 @@ code of its time, and [the manual](../docs) the current one. [bugs/](bugs) has o
 - [A write stays on one gateway thread](gateway-write-path.md)
 - [A gateway's threads share one commit pipeline](gateway-threads.md)
 - [One thread owns a gateway's volumes](gateway-volume-thread.md)
+- [The volume thread's cache misses](gateway-cache-misses.md)
 - [Two durable rounds for a write](parallel-witnesses.md)
 - [What slow writes wait for](write-stalls.md)
 - [Time slices](time-slices.md)
@@ -19,6 +21,7 @@ code of its time, and [the manual](../docs) the current one. [bugs/](bugs) has o
 - [Large writes: disk buffers in huge pages](large-writes.md)
 - [The cost of a commit on the metadata nodes](commit-path.md)
 - [The server side of a write's two durable rounds](commit-latency.md)
+- [What is left of the servers' cost](server-cost.md)
 
 ## Reads and the block map
 
@@ -57,6 +60,7 @@ code of its time, and [the manual](../docs) the current one. [bugs/](bugs) has o
 - [One writer across restarts](writer-identity.md)
 - [Guests connect through a local relay](guest-relay.md)
 - [Restart and failover of a gateway](gateway-takeover.md)
+- [Gateway failover by default](default-failover.md)
 - [Refusing to detach a volume that is in use](detach-guard.md)
 - [Failover, differences and limits](virtual-machine-features.md)
 
@@ -85,6 +89,7 @@ code of its time, and [the manual](../docs) the current one. [bugs/](bugs) has o
 - [One space policy](space-policy.md)
 - [Writes, compaction and repair when space is short](space-shortage.md)
 - [A reserve for repair](reserve-for-repair.md)
+- [Many gateways share the free space](space-shares.md)
 - [Usage accounting](usage-accounting.md)
 
 ## Metadata
@@ -104,6 +109,8 @@ code of its time, and [the manual](../docs) the current one. [bugs/](bugs) has o
 - [Forced quorums and metadata backups](disaster-recovery.md)
 - [Costs that grow with the number of nodes](many-nodes.md)
 - [Background work that grows with shards times nodes](many-shards.md)
+- [A control plane for 7,650 nodes](control-plane.md)
+- [Moving volumes between shards, and balancing](shard-moves.md)
 
 ## Operations
 
@@ -112,9 +119,12 @@ code of its time, and [the manual](../docs) the current one. [bugs/](bugs) has o
 - [Trash](trash.md)
 - [The time that decides on expiry](cluster-time.md)
 - [Backups are commands with their own file format](backup-commands.md)
+- [The format of off-site backups, and their retention](backup-repository.md)
+- [Who runs scheduled backups](backup-jobs.md)
 - [Maintenance](maintenance.md)
 - [Roles and revocation of credentials](credential-roles.md)
 - [The HTTP API and the metrics](http-api.md)
+- [Tokens, jobs and audit records for cloud platforms](platform-api.md)
 - [The dashboard's stale figures](dashboard-freshness.md)
 - [Tracking the processes of a local cluster](local-cluster-processes.md)
 - [Format versions](format-versions.md)
@@ -130,8 +140,10 @@ code of its time, and [the manual](../docs) the current one. [bugs/](bugs) has o
 - [The speed of the rewritten data path](speed-of-0.2.0.md)
 - [What the fixes of 0.3.0 cost](cost-of-0.3.0.md)
 - [The speed of 0.4.0 so far](speed-of-0.4.0.md)
+- [Where the main job's time goes](time-of-the-main-job.md)
 - [The scale of 0.1.0, against its targets](scale-of-0.1.0.md)
 - [1,000 storage nodes and 40,000 volumes on one machine](scale-of-0.3.0.md)
+- [The scale of 0.4.0, and where its time goes](scale-of-0.4.0.md)
 - [Latency and hedging on 25 machines](separate-machines.md)
 - [Gaps that the peer and fault benchmarks found](peer-and-fault-gaps.md)
 

@@ -1,6 +1,7 @@
 #include "metadata/metadata_server.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/log.h"
 #include "base/protobuf.h"
@@ -15,6 +16,7 @@
 #include "metadata/recovery/recovery_methods.h"
 #include "metadata/recovery/state_transfer_service.h"
 #include "metadata/recovery/witness_probe.h"
+#include "metadata/recovery/witnessed_restart.h"
 #include "metadata/request_forwarding.h"
 #include "metadata/shard_server.h"
 #include "metadata/storage_node_exchange.h"
@@ -126,6 +128,14 @@ class MetadataNode {
     tasks.spawn(fence_earlier_generations(cluster_,
                                           std::bind_front(&MetadataNode::find_group, this),
                                           options_.cluster.requires_witnesses));
+    if (options_.cluster.requires_witnesses) {
+      tasks.spawn(
+          run_witnessed_restarts({.cluster = cluster_,
+                                  .cluster_machine = cluster_machine_,
+                                  .list_groups = std::bind_front(&MetadataNode::list_groups, this),
+                                  .get_history = std::bind_front(&MetadataNode::get_history, this),
+                                  .delay = options_.cluster.restart_delay}));
+    }
     tasks.spawn(report_exit(supervisor_.run()));
     co_return std::unexpected(co_await host_->wait_for_failure());
   }
@@ -174,10 +184,18 @@ class MetadataNode {
     return shard_server_ ? shard_server_->find_group(id) : nullptr;
   }
 
-  uint64_t get_position(ShardId id) {
-    return id == ShardId() ? cluster_machine_.get_state().history.get_position()
-                           : shard_server_->find_shard(id)->get_state().history.get_position();
+  std::map<ShardId, raft::Group*> list_groups() {
+    std::map<ShardId, raft::Group*> groups = shard_server_->list_groups();
+    groups[ShardId()] = cluster_group_.get();
+    return groups;
   }
+
+  const History& get_history(ShardId id) {
+    return id == ShardId() ? cluster_machine_.get_state().history
+                           : shard_server_->find_shard(id)->get_state().history;
+  }
+
+  uint64_t get_position(ShardId id) { return get_history(id).get_position(); }
 
   Task<Status> transfer_leadership_after(Future<Status> termination) {
     const Status status = co_await termination.wait();

@@ -141,6 +141,14 @@ raft::Group* ShardServer::find_group(ShardId shard) {
   return position == shards_.end() ? nullptr : &position->second->get_replica().get_group();
 }
 
+std::map<ShardId, raft::Group*> ShardServer::list_groups() {
+  std::map<ShardId, raft::Group*> groups;
+  for (const auto& [id, shard] : shards_) {
+    groups[id] = &shard->get_replica().get_group();
+  }
+  return groups;
+}
+
 std::vector<Address> ShardServer::list_replica_addresses() {
   std::vector<Address> addresses;
   for (const auto& [id, shard] : shards_) {

@@ -42,6 +42,9 @@ class ShardServer {
   ShardView* find_shard(ShardId shard);
   raft::Group* find_group(ShardId shard);
 
+  // Returns the groups of the open shards.
+  std::map<ShardId, raft::Group*> list_groups();
+
   // Returns the distinct members of the open shards, which include this process.
   std::vector<Address> list_replica_addresses();
 

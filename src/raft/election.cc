@@ -1,5 +1,6 @@
 #include "raft/election.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "raft/configuration.h"
@@ -81,6 +82,11 @@ Election::Outcome Election::get_outcome() const {
   if (admitted_count >= quorum_size) {
     return Outcome::kWon;
   }
+  if (!has_blocking_vote() && has_quorum_among(permitted_boots_) &&
+      std::ranges::includes(list_answering_boots(), permitted_boots_)) {
+    CALDERA_ASSERT(granted_count >= quorum_size);
+    return Outcome::kWonByRecovery;
+  }
   if (is_recovery_blocked(has_spare_voter(configuration_, granted_count))) {
     return Outcome::kUndecided;
   }
@@ -118,9 +124,36 @@ bool Election::is_recovery_blocked(bool has_spare_vote) const {
     return find_vote(member) == nullptr && !is_declared_lost(member.replica_id()) &&
            !(is_damaged && has_spare_vote);
   };
-  return std::ranges::any_of(recovery_members_, is_awaited) ||
-         std::ranges::any_of(
-             votes_, [](const auto& vote) { return vote.second.response.blocks_recovery != 0; });
+  return std::ranges::any_of(recovery_members_, is_awaited) || has_blocking_vote();
+}
+
+bool Election::has_blocking_vote() const {
+  return std::ranges::any_of(
+      votes_, [](const auto& vote) { return vote.second.response.blocks_recovery != 0; });
+}
+
+std::set<uint64_t> Election::list_answering_boots() const {
+  std::set<uint64_t> boot_nonces;
+  for (const proto::Member& member : recovery_members_) {
+    if (const Vote* vote = find_vote(member)) {
+      boot_nonces.insert(vote->boot_nonce);
+    }
+  }
+  return boot_nonces;
+}
+
+bool Election::has_quorum_among(const std::set<uint64_t>& boot_nonces) const {
+  const size_t vote_count =
+      std::ranges::count_if(configuration_.members(), [&](const proto::Member& member) {
+        const Vote* vote = find_granted_vote(member);
+        return is_voter(member) && vote != nullptr && boot_nonces.contains(vote->boot_nonce);
+      });
+  return vote_count >= get_quorum_size(configuration_);
+}
+
+std::set<uint64_t> Election::list_waiting_boots() const {
+  std::set<uint64_t> boot_nonces = list_answering_boots();
+  return !has_blocking_vote() && has_quorum_among(boot_nonces) ? boot_nonces : std::set<uint64_t>();
 }
 
 }  // namespace caldera::raft

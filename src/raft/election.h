@@ -26,8 +26,8 @@ class Election {
     kUndecided,
     // A quorum of voters that are not recovering has voted for the candidate.
     kWon,
-    // A quorum has voted for it, every recovery member has answered or was declared lost, and no
-    // answer blocks it. The leader counts these voters at once.
+    // A quorum has voted for it, and no answer blocks it. Every recovery member has answered or was
+    // declared lost, or permit_recovery() applies. The leader counts these voters at once.
     kWonByRecovery,
     // The same, but so many voters were declared lost that replacements complete the majority.
     kWonWithReplacements,
@@ -55,6 +55,16 @@ class Election {
     return lost_replica_ids_.contains(replica_id);
   }
 
+  // Returns the boot nonces of the members that have answered in this round, if only absent members
+  // keep it from ending. Otherwise the result is empty.
+  std::set<uint64_t> list_waiting_boots() const;
+
+  // Lets a round end without the absent members, if all of `boot_nonces` answer and they include a
+  // quorum of votes. A later boot does not count: its disk may have lost entries since the proof.
+  void permit_recovery(std::set<uint64_t> boot_nonces) {
+    permitted_boots_ = std::move(boot_nonces);
+  }
+
   const proto::Configuration& get_configuration() const { return configuration_; }
 
   // Returns nullptr unless `member` has an intact disk, and has granted its vote in this round.
@@ -65,11 +75,15 @@ class Election {
   Outcome get_outcome() const;
   bool has_majority_with_replacements() const;
   bool is_recovery_blocked(bool has_spare_vote) const;
+  bool has_blocking_vote() const;
+  std::set<uint64_t> list_answering_boots() const;
+  bool has_quorum_among(const std::set<uint64_t>& boot_nonces) const;
 
   proto::Configuration configuration_;
   std::vector<proto::Member> recovery_members_;
   std::map<std::string, Vote> votes_;
   std::set<uint64_t> lost_replica_ids_;
+  std::set<uint64_t> permitted_boots_;
 };
 
 }  // namespace caldera::raft

@@ -8,6 +8,7 @@
 
 #include "base/format_version.h"
 #include "base/result.h"
+#include "raft/candidacy.h"
 #include "raft/generation.h"
 #include "runtime/network.h"
 #include "runtime/task.h"
@@ -106,6 +107,25 @@ class Group {
   virtual Error make_not_leader_error() const = 0;
 
   virtual uint64_t get_applied_index() const = 0;
+
+  // Returns the highest committed index that is durable on every member, vacant ones included, or 0
+  // unless this replica leads.
+  virtual uint64_t get_replicated_index() const = 0;
+
+  // Calls `visit` with the index and the data of each command of the log that is not applied.
+  virtual void visit_unapplied_commands(
+      const std::function<void(uint64_t, std::string_view)>& visit) const = 0;
+
+  // Returns nullopt unless this replica would win a recovery election but for absent members.
+  virtual std::optional<Candidacy> find_candidacy() const = 0;
+
+  // Lets that election end without them. The caller must have proved, with evidence that it
+  // collected after find_candidacy(), that the log has every acknowledged command. Returns false,
+  // and has no effect, if the candidacy has changed.
+  virtual bool permit_recovery(const Candidacy& candidacy) = 0;
+
+  // Sets ReplicaReport::restart_obstacle.
+  virtual void set_restart_obstacle(std::optional<std::string> obstacle) = 0;
 
   // Whether this leader won a recovery election, or succeeds a leader that may have won one and has
   // committed no command. Too many old disks may then have rolled the log back. Meaningful until

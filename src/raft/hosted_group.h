@@ -47,6 +47,18 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   void suspect_leader() override;
   Error make_not_leader_error() const override;
   uint64_t get_applied_index() const override { return applied_index_; }
+  uint64_t get_replicated_index() const override;
+  void visit_unapplied_commands(
+      const std::function<void(uint64_t, std::string_view)>& visit) const override;
+  std::optional<Candidacy> find_candidacy() const override {
+    return is_installing() ? std::nullopt : replica_.find_candidacy();
+  }
+  bool permit_recovery(const Candidacy& candidacy) override {
+    return !is_installing() && replica_.permit_recovery(candidacy);
+  }
+  void set_restart_obstacle(std::optional<std::string> obstacle) override {
+    restart_obstacle_ = std::move(obstacle);
+  }
   bool may_follow_recovery() const override;
   void set_rolled_back_group(std::optional<GroupId> group) override;
   bool has_conflict_on_disk() const override;
@@ -156,6 +168,7 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   Instant output_time_ = Instant::min();           // Nothing is sent or written before it.
   Instant application_time_ = Instant::min();      // When a follower may apply entries again.
   Instant relocation_time_ = Instant::min();       // When a slow leader may start a transfer again.
+  std::optional<std::string> restart_obstacle_;
   WaitQueue output_processed_;
   WaitQueue leadership_changed_;
 

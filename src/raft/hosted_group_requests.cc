@@ -15,6 +15,23 @@ bool HostedGroup::is_leader() const {
   return leadership != nullptr && applied_index_ >= leadership->get_first_index();
 }
 
+uint64_t HostedGroup::get_replicated_index() const {
+  const Leadership* leadership = replica_.get_leadership();
+  return leadership == nullptr
+             ? 0
+             : std::min(leadership->get_replicated_index(), leadership->get_durable_index());
+}
+
+void HostedGroup::visit_unapplied_commands(
+    const std::function<void(uint64_t, std::string_view)>& visit) const {
+  const Log& log = replica_.get_state().log;
+  for (uint64_t index = applied_index_ + 1; index <= log.get_last_index(); ++index) {
+    if (const Entry& entry = log.get_entry(index); entry.get_type() == EntryType::kCommand) {
+      visit(index, entry.get_data());
+    }
+  }
+}
+
 bool HostedGroup::may_follow_recovery() const {
   const Leadership* leadership = replica_.get_leadership();
   return leadership == nullptr || leadership->get_predecessor_term() != last_command_term_;
@@ -260,6 +277,9 @@ proto::ReplicaReport HostedGroup::make_report() const {
   report.set_is_rolled_back(get_rollback_cause() != kNoRollback);
   report.set_is_provisional(state_machine_.is_provisional());
   report.set_is_inactive(is_inactive());
+  if (restart_obstacle_) {
+    report.set_restart_obstacle(*restart_obstacle_);
+  }
   if (has_unrecorded_generation()) {
     report.set_first_unapplied_command_index(description.confirmed_index() + 1);
     return report;

@@ -50,6 +50,7 @@ class Leadership {
 
   // Records that the leader's own log is durable up to `index`.
   void set_durable_index(uint64_t index, Instant now);
+  uint64_t get_durable_index() const { return durable_index_; }
 
   // Starts the membership changes that are needed, and adds the due messages to `messages`.
   void advance_replication(Instant now, std::vector<Message>& messages);

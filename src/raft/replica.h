@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "raft/candidacy.h"
 #include "raft/election.h"
 #include "raft/election_timer.h"
 #include "raft/leadership.h"
@@ -70,6 +71,10 @@ class Replica {
 
   // Lets the current recovery election end without `replica_id`. It has no effect on a later one.
   void declare_lost(uint64_t replica_id);
+
+  // See the methods of Group.
+  std::optional<Candidacy> find_candidacy() const;
+  bool permit_recovery(const Candidacy& candidacy);
 
   void set_initial_members(const std::vector<std::string>& addresses);
 
@@ -166,6 +171,7 @@ class Replica {
   ElectionTimer election_timer_;
   uint64_t empty_term_count_ = 0;  // The terms that have started since the last entry.
   std::optional<Election> election_;
+  std::set<uint64_t> waiting_boots_;  // Of the last round of `election_`, if it ran to its timeout.
   std::optional<Leadership> leadership_;
 
   uint64_t written_index_;  // The entries up to this one have been part of a Write.

@@ -34,6 +34,22 @@ void Replica::declare_lost(uint64_t replica_id) {
   }
 }
 
+std::optional<Candidacy> Replica::find_candidacy() const {
+  if (!election_ || waiting_boots_.empty() || !state_.conflict.empty()) {
+    return std::nullopt;
+  }
+  return Candidacy{state_.log.get_last_index(), state_.log.get_last_term(), waiting_boots_};
+}
+
+bool Replica::permit_recovery(const Candidacy& candidacy) {
+  if (find_candidacy() != candidacy) {
+    return false;
+  }
+  CALDERA_ASSERT(!leadership_ && candidacy.boot_nonces.contains(state_.boot_nonce));
+  election_->permit_recovery(candidacy.boot_nonces);
+  return true;
+}
+
 // Returns the members whose votes this replica needs, or nullptr if it may not be a candidate.
 const proto::Configuration* Replica::find_voting_configuration() const {
   if (state_.is_disk_damaged) {
@@ -64,6 +80,9 @@ uint64_t Replica::get_vote_comparison_index() const {
 void Replica::start_round(Phase phase, Instant now, uint64_t term_increment) {
   leader_address_.clear();
   election_timer_.restart(now);
+  // A round that has yielded to a better candidate lacks the later answers.
+  const bool is_repeated = phase_ == Phase::kPreVote && phase == Phase::kPreVote;
+  waiting_boots_ = is_repeated ? election_->list_waiting_boots() : std::set<uint64_t>();
   const proto::Configuration* configuration = find_voting_configuration();
   if (configuration == nullptr || is_inactive_) {
     return;

@@ -31,8 +31,8 @@ TEST_F(ReplicaRemovalTest, ViewOfAClusterOnABlankDiskDiscardsNothing) {
   ASSERT_EQ(get_discard_count(), 0);
   apply_to_nodes({0}, &Process::restart);
   run_for(3s);
-  execute(declare_replicas_lost, format_addresses({0}));
   EXPECT_EQ(read_block(connect(volume_uri), 0), make_block('a'));
+  EXPECT_GT(get_counter("log.restarting_without_absent_replicas"), 0);
 }
 
 TEST_F(ReplicaRemovalTest, NodesWithAnotherAddressKeepTheirReplicas) {

@@ -28,7 +28,8 @@ def test_old_disk_and_stale_replicas_wait_for_paused_replicas(cluster, scratch_d
         """The diagnosis also counts a running replica that answers late."""
         status = cluster.get_status()
         assert status["health"] == "unavailable"
-        return "3 of 7 replicas do not answer" in status["problems"][0]
+        return any("3 of 7 replicas do not answer" in problem and "have seen a change" in problem
+                   for problem in status["problems"])
 
     # The outer rule keeps the kernel from delivering what the paused nodes have already sent.
     with drop_packets(cluster, paused_names, stale_names):
@@ -40,7 +41,6 @@ def test_old_disk_and_stale_replicas_wait_for_paused_replicas(cluster, scratch_d
             shutil.rmtree(cluster.directory / old_name)
             (scratch_directory / old_name).rename(cluster.directory / old_name)
             cluster.start_nodes(old_name, "gateway-0")
-        time.sleep(8)
         wait_until(is_diagnosed, "status names the paused replicas")
     cluster.resume_nodes(*paused_names)
 
@@ -48,16 +48,38 @@ def test_old_disk_and_stale_replicas_wait_for_paused_replicas(cluster, scratch_d
     cluster.wait_until_healthy()
 
 
-def test_printed_command_recovers_from_a_power_loss_that_destroyed_two_nodes(cluster):
+def test_cluster_restarts_without_three_metadata_nodes(cluster, record_property):
     volume = create_populated_volume(cluster, size="4M")
-    cluster.kill_nodes(*NAMES)
+    names = cluster.get_node_names()
+    leader_names = [group["leader"] for group in cluster.run_json("metadata", "groups")]
+    dead_names = list(dict.fromkeys(leader_names + NAMES))[:3]
+    volume.modify(50)
+    cluster.kill_nodes(*names)
+    cluster.start_nodes(*(name for name in names if name not in dead_names))
+    start_time = time.monotonic()
+
+    volume.verify()
+    record_property("restart_seconds", time.monotonic() - start_time)
+    new_volume = create_populated_volume(cluster, "new", size="4M")
+    cluster.start_nodes(*dead_names)
+    cluster.wait_until_healthy()
+    volume.verify()
+    new_volume.verify()
+    assert "restarting without absent replicas" in "".join(cluster.read_logs().values())
+
+
+def test_printed_command_recovers_from_a_power_loss_that_destroyed_two_nodes(start_cluster):
+    cluster = start_cluster(storage_nodes=15)
+    volume = create_populated_volume(cluster, size="4M")
+    storage_names = cluster.get_node_names("storage")[:4]
+    cluster.kill_nodes(*NAMES, *storage_names)
     shutil.rmtree(cluster.directory / NAMES[1])
     cluster.start_nodes(*NAMES[1:])
 
     def find_command():
         problems = " ".join(cluster.get_status()["problems"])
-        return re.search(r"1 of 7 replicas have a blank.*'caldera (\S+ \S+ \S+ \S+) --yes'",
-                         problems)
+        return re.search(r"1 of 7 replicas have a blank.*4 storage hosts do not answer"
+                         r".*'caldera (\S+ \S+ \S+ \S+) --yes'", problems)
 
     arguments = wait_until(find_command, "status prints the command")[1].split()
     wait_until(lambda: "declare-lost" in cluster.run("volume", "list", "--timeout", 1,
@@ -67,7 +89,7 @@ def test_printed_command_recovers_from_a_power_loss_that_destroyed_two_nodes(clu
     cluster.run(*arguments, "--yes")
 
     volume.verify()
-    cluster.start_nodes(NAMES[0])
+    cluster.start_nodes(NAMES[0], *storage_names)
     cluster.wait_until_healthy()
 
 

@@ -10,16 +10,18 @@ from harness.waiting import wait_until
 
 
 def test_three_old_disks_from_a_time_of_vacancies_cause_no_fork(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER | {"metadata_nodes": 7})
+    cluster = start_cluster(**SMALL_CLUSTER | {"metadata_nodes": 7, "storage_nodes": 15})
     names = cluster.get_node_names("metadata")
     voter_names, vacant_names = names[:4], names[4:]
     uri = cluster.create_attached_volume("vm", MIB)
-    cluster.kill_nodes(*names)
+    storage_names = cluster.get_node_names("storage")[:4]  # No restart precedes the declaration.
+    cluster.kill_nodes(*names, *storage_names)
     cluster.start_nodes(*voter_names)
     # The declaration vacates the members at once, instead of after 20 s.
     addresses = [cluster.get_nodes()[name]["host"] + ":7400" for name in vacant_names]
     wait_until(lambda: cluster.run("metadata", "declare-lost", *addresses, "--yes",
                                    expected_status=None).returncode == 0, "the members are lost")
+    cluster.start_nodes(*storage_names)
     client = Client(uri)
     client.write(0, b"new")
     time.sleep(2)  # Every voter stores the vacancies.

@@ -26,7 +26,8 @@ if(CMAKE_BUILD_TYPE STREQUAL "Release")
       guest.direct_crash guest.displaced_start guest.duplicate_start guest.handover guest.kill
       guest.migration guest.read_refused guest.release_by_disconnect guest.revocation
       guest.reversed_handover guest.takeover_by_new_client guest.write_refused
-      fault.rollback_of_witnessed_commit log.commits_replayed_from_witnesses)
+      fault.rollback_of_witnessed_commit log.commits_replayed_from_witnesses
+      log.restarting_without_absent_replicas)
   add_test(NAME cluster_simulation
            COMMAND cluster_simulation --seeds 1-1250 --require ${required_counters})
 else()

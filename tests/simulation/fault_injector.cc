@@ -52,6 +52,7 @@ std::span<const FaultInjector::FaultType> FaultInjector::get_fault_types() {
       {"empty_metadata_disks_in_vacancy", &FaultInjector::erase_metadata_disks_during_vacancy,
        true},
       {"old_metadata_disks_from_vacancy", &FaultInjector::restore_metadata_disks_from_vacancy},
+      {"power_loss_with_absent_replicas", &FaultInjector::cut_all_power_with_absent_replicas},
       {"packet_loss", &FaultInjector::lose_packets},
       {"late_messages", &FaultInjector::delay_messages},
       {"requests_after_takeover", &FaultInjector::delay_requests_across_takeover},

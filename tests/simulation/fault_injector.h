@@ -119,6 +119,7 @@ class FaultInjector {
   bool erase_disk();
   bool erase_metadata_disks_during_vacancy();
   bool restore_metadata_disks_from_vacancy();
+  bool cut_all_power_with_absent_replicas();
   bool damage_sectors();
   bool damage_stripe();
   bool mount_blank_disks();

@@ -40,6 +40,7 @@ void draw_metadata_options(SeededRandom& random, MetadataOptions& options) {
   replica.max_append_bytes = draw_one_of(random, {1, 512}) * kKiB;
   replica.max_retained_bytes = draw_one_of(random, {2 * kKiB, 32 * kMiB});
   replica.vacancy_timeout = draw_one_of(random, {2, 20}) * 1s;
+  options.cluster.restart_delay = replica.vacancy_timeout / 2;
   options.raft.store.checkpoint_interval_bytes = draw_one_of(random, {32, 256, 4096}) * kKiB;
   options.raft.store.log_zone_size = draw_one_of(random, {64, 256}) * kKiB;
   options.raft.store.disk_growth_reserve = kMiB;

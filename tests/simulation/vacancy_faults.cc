@@ -27,4 +27,16 @@ bool FaultInjector::restore_metadata_disks_from_vacancy() {
   return true;
 }
 
+// A minority stays unreachable after a power loss, until the others may have restarted without it.
+// Some disks may be old copies.
+bool FaultInjector::cut_all_power_with_absent_replicas() {
+  const Duration delay = cluster_.get_configuration().metadata.cluster.restart_delay;
+  if (!(random_.draw_bool(0.5) ? cut_all_power() : restore_old_disks_in_power_loss())) {
+    return false;
+  }
+  const size_t count = draw_between(random_, 1, budget_.get_metadata_failure_limit());
+  isolate_nodes(draw_nodes(NodeRole::kMetadata, count), delay + random_.draw_duration(2s, 10s));
+  return true;
+}
+
 }  // namespace caldera::simulation

@@ -6,6 +6,7 @@
 #include "management/metadata_groups.h"
 #include "management/queries.h"
 #include "management/recovery/replica_survey.h"
+#include "metadata/recovery/witnesses.h"
 #include "protocol/group_layout.h"
 #include "raft/configuration.h"
 #include "raft/generation.h"
@@ -36,6 +37,7 @@ struct GroupCondition {
   bool is_inactive = false;                          // See raft::Group::set_recorded_generation().
   bool has_intact_quorum = false;
   bool has_admitted_quorum = false;
+  std::optional<std::string> restart_obstacle;  // See ReplicaReport.
 
   bool is_waiting() const {
     return conflict.empty() && rolled_back.empty() && !is_inactive && has_intact_quorum &&
@@ -135,6 +137,10 @@ GroupCondition assess_group(const ReplicaSurvey& survey, const ReplicaReport& ca
       }
       lacks_committed_entry |=
           replica->commit_index() > candidate.last_index() || was_removed_after(replica, candidate);
+      if (replica->has_restart_obstacle()) {
+        condition.restart_obstacle =
+            std::max(condition.restart_obstacle.value_or(""), replica->restart_obstacle());
+      }
       if (replica->is_rolled_back()) {
         condition.rolled_back.insert(address);
       }
@@ -229,6 +235,15 @@ std::string describe_other_silent_nodes(const GroupCondition& condition, Address
                    fmt::join(silent, ", "));
 }
 
+std::string describe_restart(const GroupCondition& condition) {
+  if (!condition.restart_obstacle) {
+    return "";
+  }
+  return condition.restart_obstacle->empty()
+             ? " It restarts without them if the storage nodes prove that nothing is missing."
+             : fmt::format(" It cannot restart without them: {}.", *condition.restart_obstacle);
+}
+
 // `awaited` has the addresses that any group waits for, so that one command serves all groups.
 // `silent` has those of them that do not answer, whose disks may be intact.
 std::optional<std::string> describe_condition(const GroupCondition& condition,
@@ -272,7 +287,8 @@ std::optional<std::string> describe_condition(const GroupCondition& condition,
     return fmt::format(
         "waiting for all replicas after a restart, because {} If these are lost for good, and no "
         "other one runs on an old copy of its disk, run 'caldera metadata declare-lost {} --yes'.",
-        describe_causes(condition) + describe_other_silent_nodes(condition, silent),
+        describe_causes(condition) + describe_other_silent_nodes(condition, silent) +
+            describe_restart(condition),
         fmt::join(awaited, " "));
   }
   return std::nullopt;
@@ -319,6 +335,39 @@ std::vector<std::string> list_problems(const std::map<uint32_t, GroupCondition>&
   return problems;
 }
 
+// See WitnessRequirement::kRunning.
+Task<std::vector<std::string>> diagnose_waiting_changes(Context context,
+                                                        const ReplicaSurvey& survey) {
+  Addresses silent;
+  for (const auto& [address, host] : survey.hosts) {
+    if (!host) {
+      silent.insert(address);
+    }
+  }
+  if (silent.empty() || !has_leader(survey, 0)) {
+    co_return {};
+  }
+  context.cluster.track_storage_nodes();
+  if (!co_await context.cluster.refresh_view(get_time() + kPollTimeout) ||
+      context.cluster.get_format_version() < kFormatVersion4) {
+    co_return {};
+  }
+  std::set<HostId> running_hosts;
+  for (const auto& [id, node] : context.cluster.get_storage_nodes()) {
+    if (node.info.is_up()) {
+      running_hosts.insert(get_host_id(id));
+    }
+  }
+  if (running_hosts.size() >= kMinInformedWitnessCount) {
+    co_return {};
+  }
+  co_return {fmt::format(
+      "Only {} storage hosts are up. With fewer than {}, a change is applied, but not confirmed "
+      "until every metadata replica has stored it. Start more storage nodes, or start or replace "
+      "the metadata nodes at {}.",
+      running_hosts.size(), kMinInformedWitnessCount, fmt::join(silent, ", "))};
+}
+
 }  // namespace
 
 Task<std::vector<std::string>> diagnose_metadata_groups(Context context) {
@@ -328,7 +377,12 @@ Task<std::vector<std::string>> diagnose_metadata_groups(Context context) {
 Task<Error> add_quorum_diagnosis(Context context, Error error) {
   context.deadline = get_time() + kPollTimeout;
   context.query_timeout = kPollTimeout;
-  for (const std::string& problem : co_await diagnose_metadata_groups(context)) {
+  const ReplicaSurvey survey = co_await survey_replicas(context);
+  std::vector<std::string> problems = list_problems(assess_groups(survey));
+  if (problems.empty()) {
+    problems = co_await diagnose_waiting_changes(context, survey);
+  }
+  for (const std::string& problem : problems) {
     if (!error.message.contains(problem)) {
       error.message += "\n" + problem;
     }
@@ -339,7 +393,8 @@ Task<Error> add_quorum_diagnosis(Context context, Error error) {
 Task<Error> wait_for_blocked_group(Context context) {
   const auto is_blocked = [](const auto& entry) {
     const GroupCondition& condition = entry.second;
-    return condition.silent.empty() && !condition.is_empty && describe_condition(condition, {}, {});
+    return condition.silent.empty() && !condition.is_empty && condition.restart_obstacle != "" &&
+           describe_condition(condition, {}, {});
   };
   for (bool was_blocked = false;;) {
     co_await sleep_for(kBlockedGroupPollInterval);

@@ -23,6 +23,10 @@ struct ClusterOptions {
   // Tests without storage nodes turn that rule off.
   bool requires_witnesses = true;
 
+  // A recovery election waits this long for absent members, whose disks are better evidence, before
+  // it asks the storage nodes instead. It does not affect safety.
+  Duration restart_delay = 10s;
+
   // Whether a new cluster also waits for kFormCluster. Only simulated clusters do not.
   bool requires_formation_request = false;
 

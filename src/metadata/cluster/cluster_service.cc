@@ -154,8 +154,9 @@ Task<Result<Response>> ClusterService::guard_request(uint16_t method,
   CO_RETURN_IF_ERROR(get_monitor());
   CO_RETURN_IF_ERROR(history_->check_current());
   CO_ASSIGN_OR_RETURN(Response response, co_await handler);
-  // Only the changes have an empty response.
-  if constexpr (std::same_as<Response, proto::Empty>) {
+  // Only the changes have an empty response. A heartbeat is repeated, and must not wait: its sender
+  // would count as down.
+  if (std::same_as<Response, proto::Empty> && method != methods::kServiceHeartbeat.id) {
     if (!get_monitor()) {
       co_return make_error(ErrorCode::kUnavailable,
                            "the cluster group changed its leader before its witnesses answered");

@@ -236,6 +236,12 @@ std::string encode_cluster_command(proto::ClusterCommand command, FormatVersion 
   return command.SerializeAsString();
 }
 
+std::optional<proto::ChangeHistoryRequest> find_cluster_history_change(std::string_view command) {
+  proto::ClusterCommand message;
+  CALDERA_ASSERT(parse_message(to_bytes(command), message));
+  return message.has_change_history() ? std::optional(message.change_history()) : std::nullopt;
+}
+
 Task<Status> propose_cluster_command(raft::Group& group, proto::ClusterCommand command) {
   // An activation has the new version, so no disk that an older release opens holds one.
   const FormatVersion version =

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -71,6 +72,9 @@ class ClusterStateMachine final : public raft::StateMachine {
 
 std::string encode_cluster_command(proto::ClusterCommand command,
                                    FormatVersion version = kFormatVersion1);
+
+// Returns nullopt if the log entry `command` is of another type.
+std::optional<proto::ChangeHistoryRequest> find_cluster_history_change(std::string_view command);
 
 // Replicates `command` in the cluster group, and returns the result of applying it.
 Task<Status> propose_cluster_command(raft::Group& group, proto::ClusterCommand command);

@@ -49,6 +49,13 @@ bool may_abandon_generation(const HistoryGuard::GuardedGroup& group) {
                             &raft::MemberStatus::is_learner) == 1;
 }
 
+// Returns a position up to which every member has stored the history.
+uint64_t get_replicated_position(const HistoryGuard::GuardedGroup& group) {
+  const History& history = group.get_history();
+  const uint64_t position = history.predict_position(group.replica.get_replicated_index());
+  return position >= history.get_timeline_start() ? position : 0;
+}
+
 std::vector<Address> list_members(const raft::Group& group) {
   std::vector<Address> addresses;
   const raft::GroupStatus status = group.get_status();
@@ -203,6 +210,24 @@ void HistoryGuard::halt_for_lost_commit(const std::string& gateway) {
   tasks_.spawn(commit_change(change));
 }
 
+void HistoryGuard::check_after_replay(std::string gateway, MapId map,
+                                      std::function<bool()> is_lost) {
+  CALDERA_ASSERT(is_replay_pending_);
+  deferred_checks_[{std::move(gateway), map}] = std::move(is_lost);
+}
+
+Task<> HistoryGuard::run_deferred_checks() {
+  is_replay_pending_ = false;
+  while (!deferred_checks_.empty() && !co_await group_.replica.read_barrier()) {
+    co_await sleep_for(kRetryInterval);
+  }
+  for (const auto& [key, is_lost] : std::exchange(deferred_checks_, {})) {
+    if (is_lost()) {
+      halt_for_lost_commit(key.first);
+    }
+  }
+}
+
 Task<> HistoryGuard::guard_history() {
   const bool lacks_witnesses = group_.requires_witnesses && cluster_.get_view_count() != 0 &&
                                cluster_.get_storage_nodes().size() <= kMaxSilentWitnessCount;
@@ -212,6 +237,7 @@ Task<> HistoryGuard::guard_history() {
   if (!needs_confirmation) {
     advance_state(HistoryStatus::STATE_CURRENT);
   }
+  is_replay_pending_ = needs_confirmation && may_publish_commits();
   std::vector<Address> members = list_members(group_.replica);
   co_await start_timeline(needs_confirmation);
   if (const std::string& gateway = group_.get_history().get_record().witness_gateway();
@@ -220,13 +246,15 @@ Task<> HistoryGuard::guard_history() {
   }
   if (needs_confirmation) {
     co_await wait_for_witnesses();
+    co_await rollback_checks_.join();
+    co_await replay_lost_commits();
+    co_await run_deferred_checks();
     while (group_.awaits_gateways && group_.awaits_gateways()) {
       co_await sleep_for(kRetryInterval);
     }
     co_await rollback_checks_.join();
     advance_state(HistoryStatus::STATE_AWAITING_GROUPS);
     co_await wait_for_other_groups();
-    co_await replay_lost_commits();
   }
   advance_state(HistoryStatus::STATE_CURRENT);
   if (check_current()) {
@@ -250,12 +278,18 @@ Task<> HistoryGuard::start_timeline(bool needs_confirmation) {
 }
 
 // An idle group has no other new position, by which the witnesses could tell it from a fork of
-// its earlier members.
+// its earlier members. A restart without absent members must not drop Raft's other entries either,
+// such as vacancies: those members would halt the group when they return.
 Task<> HistoryGuard::record_member_changes(std::vector<Address> members) {
   while (check_current()) {
     if (std::vector<Address> current = list_members(group_.replica); current != members) {
       members = std::move(current);
       co_await start_timeline(false);
+    } else if (const History& history = group_.get_history();
+               may_publish_commits() &&
+               history.get_position() <
+                   history.predict_position(group_.replica.get_applied_index())) {
+      co_await commit_change({});
     }
     co_await sleep_for(kWitnessSelectionInterval);
   }
@@ -514,8 +548,12 @@ void HistoryGuard::update_witnessed_position() {
           ? kWitnessCount
           : std::ranges::count_if(witnesses_, std::bind_front(&HistoryGuard::is_node_up, this));
   const auto advance_position = [&](WitnessRequirement requirement, size_t count) {
-    const uint64_t position =
-        count == 0 ? group_.get_history().get_position() : positions[count - 1];
+    uint64_t position = count == 0 ? group_.get_history().get_position() : positions[count - 1];
+    // A restart without absent members may meet none of so few witnesses.
+    if (count < kMinInformedWitnessCount && may_publish_commits()) {
+      position = std::min(position, std::max(positions[kMinInformedWitnessCount - 1],
+                                             get_replicated_position(group_)));
+    }
     if (uint64_t& current = publication_->positions[std::to_underlying(requirement)];
         position > current) {
       current = position;

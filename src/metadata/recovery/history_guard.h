@@ -15,8 +15,10 @@ namespace caldera {
 
 // The witnesses that must store a change before it is acknowledged.
 enum class WitnessRequirement {
-  kEnough,   // To detect its loss.
-  kRunning,  // The same, or all that are up if these are fewer.
+  kEnough,  // To detect its loss.
+  // The same, or all that are up if these are fewer. From format version 4, every replica must
+  // then store it too.
+  kRunning,
 };
 
 // Compares a group's History with the positions on the storage nodes, for one term of its leader.
@@ -56,6 +58,13 @@ class HistoryGuard {
 
   // Halts the group. A read barrier must have shown that it lacks a commit that `gateway` has seen.
   void halt_for_lost_commit(const std::string& gateway);
+
+  // Whether a confirmation may still replay commits that the history lacks.
+  bool is_replay_pending() const { return is_replay_pending_; }
+
+  // Calls halt_for_lost_commit() after that replay, if `is_lost` still holds. Replaces the last
+  // call for `gateway` and `map`. Requires is_replay_pending().
+  void check_after_replay(std::string gateway, MapId map, std::function<bool()> is_lost);
 
   // Sends the new position to the witnesses soon. May be called while a command is applied.
   void notify_change() { position_changed_.notify_all(); }
@@ -142,6 +151,7 @@ class HistoryGuard {
   Task<> query_witness(NodeId node, std::set<NodeId>& confirming_nodes);
   Task<> wait_for_other_groups();
   Task<> replay_lost_commits();
+  Task<> run_deferred_checks();
   Task<> publish_positions();
   Task<> publish_position(NodeId node);
   void publish_awaited_position();
@@ -169,6 +179,8 @@ class HistoryGuard {
   uint64_t awaited_position_ = 0;
   CommitPublication commits_;
   WitnessedCommits lost_commits_;  // The latest ones that a confirmation has found.
+  bool is_replay_pending_ = false;
+  std::map<std::pair<std::string, MapId>, std::function<bool()>> deferred_checks_;
   const std::shared_ptr<Publication> publication_ = std::make_shared<Publication>();
   Callback publish_callback_{[this] { publish_awaited_position(); }};
   Callback commit_callback_{[this] { publish_commits(); }};

@@ -183,6 +183,15 @@ std::string encode_command(uint8_t type, const google::protobuf::MessageLite& re
   return encode_entry(kWrapperType, wrapper, version);
 }
 
+std::optional<proto::ChangeHistoryRequest> find_shard_history_change(std::string_view command) {
+  proto::ChangeHistoryRequest change;
+  if (static_cast<uint8_t>(command.at(1)) != commands::kChangeHistory.type ||
+      !parse_message(to_bytes(command.substr(kCommandHeaderSize)), change)) {
+    return std::nullopt;
+  }
+  return change;
+}
+
 Result<ByteSpan> get_result_body(std::string_view result) {
   CALDERA_ASSERT(!result.empty());
   const std::string_view body = result.substr(1);

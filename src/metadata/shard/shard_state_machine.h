@@ -4,6 +4,7 @@
 
 #include <array>
 #include <functional>
+#include <optional>
 
 #include "metadata/shard/commands.h"
 #include "raft/state_machine.h"
@@ -65,6 +66,9 @@ class ShardStateMachine final : public raft::StateMachine {
 // Returns the log entry that applies the command `type` to `request`.
 std::string encode_command(uint8_t type, const google::protobuf::MessageLite& request,
                            FormatVersion version = kFormatVersion1);
+
+// Returns nullopt if the log entry `command`, of format version 2 or later, is of another type.
+std::optional<proto::ChangeHistoryRequest> find_shard_history_change(std::string_view command);
 
 // Both take a result of ShardStateMachine::apply(), and return its error if it has one.
 Result<ByteSpan> get_result_body(std::string_view result);

@@ -78,3 +78,20 @@ share of the longest pause is now subtracted from the minimum too.
 
 While three leaders were paused for 1.2 s, a healthy node declared itself slow and gave its group back to one of them:
 its pings had timed out, and the paused peer had sent none meanwhile. The peer's recent pauses now count like its own.
+
+## A leader that receives only small packets
+
+With packets above 1,500 bytes dropped on their way to the leader, its heartbeats and the followers' responses passed, and so did the pings of a
+comparison. Commits did not, and neither did the copies that followers forwarded, on connections of their own. No detector saw a fault until those
+connections timed out.
+
+A follower now forwards the requests of the data path on the connection that carries its Raft messages. A stalled request then stalls its responses,
+which the existing rule for a leader that no longer hears its followers detects. That adds no detector and no constant.
+
+| Longest write, 256 in flight, on a busy machine | Runs |
+|---|---|
+| Before | 13,539, 3,298 and 3,314 ms |
+| After | 468, 352 and 461 ms |
+
+The test is `test_leadership_leaves_a_node_that_receives_no_large_packets`. The cost is that a forwarded request delays that follower's next response
+by its own transmission time. Larger pings were rejected on paper: nothing would have triggered the comparison.

@@ -34,7 +34,6 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - The confirmations of reads load a shard with up to one request in flight for each gateway thread. That was not measured at scale.
 - The groups of a recovery decide independently, so a shard can take a generation that the cluster group gives up. An unreachable
   node of 0.2.0 counts as down, so the recovery finalizes the upgrade. A copied `unformed` file can form a blank cluster again.
-- Dropping only large packets towards a shard's leader stalled requests for 3 to 16 s in 7 runs. No bound is known.
 - With fewer than 8 other hosts, a stripe takes a fourth node in maintenance.
 - An interrupted `node remove --force` can leave nodes retired.
 - Without a spare host, a disk that fails only reads fails every job that takes over 1 s.

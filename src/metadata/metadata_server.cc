@@ -22,6 +22,7 @@
 #include "metadata/storage_node_exchange.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/cluster_methods.h"
+#include "protocol/forwarding_methods.h"
 #include "protocol/history_methods.h"
 #include "rpc/revocation_list.h"
 #include "rpc/server.h"
@@ -96,7 +97,11 @@ class MetadataNode {
     server_.handle(methods::kForwardRequest, [this](rpc::Received<proto::ForwardRequest> request) {
       raft::Group* const group = find_group(ShardId(request.body.shard()));
       record_forwarded_heartbeat(request);
-      return forward_request(group, cluster_.get_rpc(), std::move(request));
+      // A path that stalls a guest's request then stalls the responses to the leader too, so the
+      // followers replace a leader that receives only small packets.
+      rpc::Client& rpc = methods::is_on_data_path(request.body.method_id()) ? host_->get_rpc()
+                                                                            : cluster_.get_rpc();
+      return forward_request(group, rpc, std::move(request));
     });
     server_.handle(methods::kCheckReachability, [this](proto::CheckReachabilityRequest request) {
       return check_reachability(cluster_machine_.get_state().nodes, cluster_.get_rpc(),

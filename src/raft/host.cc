@@ -85,6 +85,8 @@ class SharedLogHost final : public Host {
 
   const std::string& get_stored_revocations() const override { return store_->get_revocations(); }
 
+  rpc::Client& get_rpc() override { return transport_.get_rpc(); }
+
   Task<Error> wait_for_failure() override { return store_->wait_for_failure(); }
 
  private:

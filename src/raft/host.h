@@ -11,8 +11,9 @@
 #include "runtime/runtime.h"
 
 namespace caldera::rpc {
+class Client;
 class Server;
-}
+}  // namespace caldera::rpc
 
 namespace caldera::raft {
 
@@ -65,6 +66,9 @@ class Host {
   // Soon replaces the serialized revocations on the disk, if they differ. A blank disk has none.
   virtual void store_revocations(std::string revocations) = 0;
   virtual const std::string& get_stored_revocations() const = 0;
+
+  // Returns the client whose foreground connections carry the Raft messages.
+  virtual rpc::Client& get_rpc() = 0;
 
   // Resumes when the disk has failed or is full. The Host then acknowledges nothing more, and the
   // process must exit with this error.

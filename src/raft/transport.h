@@ -31,6 +31,7 @@ class Transport {
  public:
   Transport(Runtime runtime, const HostOptions& options);
 
+  rpc::Client& get_rpc() { return rpc_; }
   LinkMonitor& get_link_monitor() { return link_monitor_; }
   const std::map<GroupId, TransportClient*>& get_clients() const { return clients_; }
   void attach_client(GroupId id, TransportClient& client) { clients_[id] = &client; }

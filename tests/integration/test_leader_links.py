@@ -9,7 +9,7 @@ import pytest
 from harness.client import ModelClient
 from harness.cluster import Cluster
 from harness.firewall import CAN_PARTITION, drop_matching_packets, drop_packets
-from harness.load import create_populated_volume, repeat_in_background
+from harness.load import create_populated_volume, repeat_in_background, run_bench
 from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import wait_until
 
@@ -67,6 +67,17 @@ def test_leadership_leaves_a_node_that_loses_packets(cluster, record_property):
         wait_for_problem(cluster, f"lose packets: {leader}")
         wait_until(lambda: get_leader_name(cluster) != leader, "leadership moves")
     volume.verify()
+    cluster.wait_until_healthy()
+
+
+def test_leadership_leaves_a_node_that_receives_no_large_packets(cluster, record_property):
+    uri = cluster.create_attached_volume("vm", "8M")
+    leader = get_leader_name(cluster)
+    host = cluster.get_nodes()[leader]["host"]
+    with drop_matching_packets(f"ip daddr {host} meta length > 1500"):
+        figures = run_bench([uri], "--writes=1", "--queue-depth=256", "--duration=2", "--read-back")
+        record_property("longest_write_ms", figures["writes"]["max_ms"])
+        assert get_leader_name(cluster) != leader
     cluster.wait_until_healthy()
 
 

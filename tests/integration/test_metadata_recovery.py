@@ -87,9 +87,10 @@ def test_printed_command_recovers_from_a_power_loss_that_destroyed_two_nodes(sta
                "another command prints it too")
     assert "--yes" in cluster.run(*arguments, expected_status=2).stderr
     cluster.run(*arguments, "--yes")
+    cluster.start_nodes(*storage_names)
 
     volume.verify()
-    cluster.start_nodes(NAMES[0], *storage_names)
+    cluster.start_nodes(NAMES[0])
     cluster.wait_until_healthy()
 
 

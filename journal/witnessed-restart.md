@@ -61,6 +61,9 @@ replica may go on as a leader. A blank disk is one that never answers. It has no
 `WitnessedRestartTest` and `RestartUnderLoadTest` script the cases. The simulation's fault is `power_loss_with_absent_replicas`.
 On real processes, a cluster without 3 of its 7 metadata nodes, which included the leaders, served reads 12.2 s after its start.
 
+The simulation found one defect. A gateway that had kept running named a commit which only the witnesses held, and the shard halted before it had
+replayed that commit. The shard now replays first, and then evaluates the versions that gateways have named meanwhile.
+
 ## Limits
 
 If the absent members and the old disks together are at most 3, the restart is as safe as `declare-lost` within its condition, whatever the storage nodes

@@ -76,3 +76,9 @@ hold. These limits need more:
 
 Four replaced members that were never told of their removal are a quorum of their old configuration. The witnesses stop them, unless all
 four replacements happened while no storage node ran.
+
+## The order of the groups
+
+With the earlier replay, four tests of an isolated forced quorum failed: a shard served, and its witnesses superseded the forced generation, 0.1 s
+before the cluster group's did. A shard now waits while the cluster group waits for the other groups. That removes the poll interval from the
+race. It is no proof that the groups decide alike, which remains [an open lead](open-leads.md).

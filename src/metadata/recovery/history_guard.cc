@@ -458,8 +458,10 @@ Task<> HistoryGuard::wait_for_other_groups() {
       co_return;
     }
     // Only the cluster group, whose layout is the first, knows whether the cluster is established.
+    // It also serves first, so that a forced quorum which a shard supersedes finds it current too.
     const bool awaits_cluster_group =
-        group_.id != ShardId() && has_never_served(group_) && !states.at(0);
+        group_.id != ShardId() && ((has_never_served(group_) && !states.at(0)) ||
+                                   states.at(0) == HistoryStatus::STATE_AWAITING_GROUPS);
     if (const auto rolled_back = find_state(HistoryStatus::STATE_ROLLED_BACK);
         rolled_back != states.end()) {
       group_.replica.set_rolled_back_group(rolled_back - states.begin());

@@ -65,3 +65,53 @@ The verdicts are from reading, unless a row says that a test was run.
 ## Not checked
 
 Real power losses, several machines, libvirt migrations, the OpenStack drivers, and `volume map` on real hardware.
+
+## Second check: moves, failover, backups and restarts
+
+Another model that wrote none of these changes checked them in the same way. Most runs used an author's build from just before its merge.
+Clients were libnbd and the recorder of `promises`, with relays where a row says so. The S3 server was the tests' Ceph gateway.
+
+| Promise | Run | Result |
+|---|---|---|
+| P1 to P4 while volumes move between shards | The recorded load with snapshots, clones, rollbacks and forced attaches, beside random moves, removals and additions of shards. 10 rounds had five faults of `promises.soak` each, with 345 moves. 11 rounds had one of its excess faults. | No violation |
+| A move changes no volume, snapshot, difference or backup | A reference model of up to four volumes, against 3,000 random steps: writes, resizes, rollbacks, clones, flattenings, the trash, moves, removals, restarts, and backups to files and S3, each restored and compared | No difference |
+| A move keeps the attachment | A waiting relay guest, a revoked URI, a read-only client and an attached snapshot through four moves. The balancer beside a schedule of 1 s. | As documented, but bugs 9 and 12 |
+| A recovery around a move | `metadata restore` from before a move, and from after a removal. 10 times, `force-quorum` from one of three replicas, which were killed during continuous moves. | Every volume and snapshot was right. Three times an older copy appeared as `NAME.recovered-ID`, as documented. |
+| Failover gives no error, stale read or stale write | Three gateways. Exclusive and shared relay guests, read-only observers and a fenced guest. 209 kills, pauses and partitions of up to all gateways, sometimes with a leader, beside 231 commands that move to a gateway and 98 to a shard. | No violation, and no write waited over 8 s. |
+| Scheduled backups are right, and the newest never disappears | 38 faults of workers, leaders and the S3 server, beside 192 concurrent `backup create` and `backup expire` commands, some of them killed. One of the two runs also moved the volumes. | 86 restored images equalled their snapshots. Bugs 8 and 11. |
+| The restart without absent members, which is [unfinished](unfinished-changes.md) | 10 kills of all nodes under the recorded load. Three metadata nodes, leaders first, stayed dead or returned blank, or two stayed dead beside an old disk. Variants had lagging survivors, three dead storage nodes, or a second kill. | No violation, and no command was needed. These runs missed the halts that the simulation found. |
+| The upgrade from 0.3.0 | `cluster restart` by role, the gateways, `relay restart` and the finalization, under a verifying relay guest. Then a gateway's kill, and an incremental backup on a base of 0.3.0. | Bug 10, and a pass after its fix |
+| Stop permits | Five concurrent reservations of five metadata nodes, 12 times | Two were granted each time. |
+| Tokens, labels, jobs and clones of a volume | Two prefixes, invalid input, and 60 clones under writes | As documented, but all tokens share one namespace of idempotency keys. |
+| Shares of the free space | Five gateways under faults, and a fill with eight | No violation, but see below. |
+| The storage nodes' log cleaner | 8 rounds of `promises.soak --excess-faults`, before the change of the checkpoints' rate | No violation |
+
+No run lost an acknowledged write or returned a stale read.
+
+| | Bug | Found by | Test | State |
+|---|---|---|---|---|
+| 8 | A backup of an older snapshot expired that of a newer one, after a move, a rollback or the newer snapshot's deletion. | Reading the refusal | `test_old_snapshot_does_not_displace_a_newer_backup` | Fixed |
+| 9 | After a move, which the balancer makes by default, the volume's `used_bytes` was 0. The manual says to bill that figure. | `volume usage` after a move | `test_used_bytes_follow_a_volume` | Fixed, except for a deleted snapshot, as the manual says |
+| 10 | A guest that had run under a relay of 0.3.0 never got failover. The shard took it for a direct client. | The upgrade as typed | `test_inherited_writer_fails_over` | Fixed |
+| 11 | After a change of the repository, `backup status` says `ok` although the new one is empty. | Reading the shard's record | `test_status_shows_no_backup_that_the_repository_lacks` | Open |
+| 12 | A second flattening across shards stores each snapshot in full: 40 snapshots grew from 5.5 to 150 MiB. The automatic flattening of an overwritten volume did not cause it. | Repeating a removal | `test_second_shard_removal.py` | Open |
+| 13 | The removal of a shard with 20 clones filled a cluster to 3% free, and its cancellation stopped no copy. Writes continued. | A removal without enough space | `test_cancelled_shard_removal.py` | Open |
+
+The shares cost much on tiny disks. With 14 disks of 96 MiB and shares of 3 s, one writer filled the cluster in 113 s with eight gateways, and in
+15 s with two. Twenty small writes to the full cluster took 42 s instead of 3 ms. Each figure is from one run.
+
+| Changed test | Verdict, from reading |
+|---|---|
+| The forwarded cases whose relays now use an unknown address | As strict: the assertions are unchanged, and the relay cannot avoid the fault. |
+| `test_dead_forwarder.py`, `test_revoked_relay_uris.py`, `test_read_behind_resent_write.py`, `test_stable_settings.py` | As strict or stricter. The third waits 300 s instead of 10 s for a read that would hang. |
+| `VolumeOperationIsNoMembershipChange`, `RejectsInvalidArguments` | As strict |
+| `AReplacedWriteWaitsUntilItsReplacementIsIntact` | As strict as the promise. It no longer fixes the order of two concurrent writes, which NBD leaves open, but still accepts only one value: that of the later acknowledgement. |
+| `TheIntervalShrinksAgainWhenWritesAreSlow` | As strict for the changed rule. Its former input has an exact expectation in a new test. |
+| `io_pacer_test.cc` | As strict. No expected value has changed. |
+| The refusal of an older snapshot in `test_s3_backups.py` | Replaced by the test of bug 8, which checks the data. |
+| The simulation's `chain_depth == 0` after a flattening | Weaker: it is skipped for every volume of a seed with moves. No check of data is affected. |
+| `ManyGatewaysTest` with a wait of 3 s | Weaker. The assertions are unchanged, but the wait removes the schedule that began to give `ENOSPC`, and no test has that schedule now. |
+
+Not checked: QEMU or libvirt guests during a failover, TLS between gateways, the moves that relieve a hot gateway or shard, a recovery of only one
+shard of a move, two clusters on one prefix, a full bucket, the audit log, stored copysets and the repair budget, the OpenStack drivers, new seeds of the
+simulation, and the scripts of earlier reproductions. The gateway's prefetching and pacing had no run of their own.

@@ -95,13 +95,26 @@ The slow writes of the third run waited for the shared disk: reads at the nodes 
 fell behind in none of the three runs, but that is few, and it is still about 80% busy.
 
 **The p50, the p99 and the CPU time are within twice the limit in the two calm runs, and the read p50 is not. The targets of 20,000
-operations for each core and of a p99 of 10 ms are missed.**
+operations for each core and of a p99 of 10 ms are missed at this rate.**
+
+### Other rates
+
+This is **one run** of `bench/main-job --rate 90000,120000,25000,20000,15000,10000,5000 --warmup 2 --duration 8`, which ended at 84% of the raw space.
+
+| Offered ops/s | 5,000 | 10,000 | 15,000 | 20,000 | 25,000 | 90,000 | 120,000 |
+|---|---|---|---|---|---|---|---|
+| Served | All | All | All | All | All | 63,900 | 99,100 |
+| Write p50 / p99, ms | 4.9 / 7.4 | 5.1 / 7.7 | 5.6 / 9.3 | 5.3 / 8.7 | 5.6 / 9.0 | 730 / 6,300 | 900 / 5,200 |
+| Operations for each core | 2,519 | 4,070 | 4,874 | 7,504 | **8,593** | 18,771 | 21,670 |
+
+So 25,000 ops/s had a p99 under 10 ms for 8 s. A steady state with cleaning was not measured there. The phase at 90,000 followed the prefill, and
+served less than the next one. The cause was not examined.
 
 ## What stands in the way
 
 | Obstacle | Measurement |
 |---|---|
-| A batch has a high fixed cost, and waiting for a larger one adds latency. | 8,000, 9,800, 12,100 and 16,700 operations for each core at 25,000, 35,000, 50,000 and 70,000 ops/s. No median p99 was below 12 ms. |
+| A batch has a high fixed cost, and waiting for a larger one adds latency. | 8,000, 9,800, 12,100 and 16,700 operations for each core at 25,000, 35,000, 50,000 and 70,000 ops/s. In that earlier sweep, no median p99 was below 12 ms. |
 | Most of the volume thread's time does not depend on the rate. | It is 79% busy at 25,000 ops/s and 87% at 70,000. With all sends offloaded above 50%, it is still 67% busy at 25,000. |
 | Each reply of a node or shard therefore waits for that thread. | A confirmation takes 1.0 ms, and a whole uncached read on an idle gateway 0.3 ms. A write has two such round trips. |
 | Replies to clients and appends wake sleeping processes, which is expensive in a VM. | The senders take 14 of the gateway's 33 us. |

@@ -33,8 +33,7 @@ Task<Result<std::unique_ptr<FragmentStore>>> FragmentStore::open(Disk& disk, Ran
                                                                  StoreOptions options) {
   const wal::LogOptions log_options{.owner = wal::Owner::kStorageNode,
                                     .zone_size = choose_zone_size(disk.get_size()),
-                                    .salvages = true,
-                                    .overlaps_writes = true};
+                                    .salvages = true};
   CO_ASSIGN_OR_RETURN(auto log, co_await wal::Log::open(disk, random, log_options));
   auto state = std::make_unique<StoreState>(std::move(log), options);
   CO_RETURN_IF_ERROR(co_await recover_state(*state));

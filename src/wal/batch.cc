@@ -60,15 +60,13 @@ void BatchBuilder::append_bytes(ByteSpan bytes) {
   }
 }
 
-SealedBatch BatchBuilder::seal(uint64_t nonce, uint64_t overlap_size) && {
-  CALDERA_ASSERT(overlap_size <= kMaxOverlapSize && overlap_size % kPageSize == 0);
+SealedBatch BatchBuilder::seal(uint64_t nonce) && {
   uint32_t checksum = 0;
   for (const Buffer& slice :
        slice_chain(buffers_, sizeof(BatchHeader), length_ - sizeof(BatchHeader))) {
     checksum = compute_checksum(slice.get_bytes(), checksum);
   }
-  BatchHeader header{
-      .nonce = nonce, .tagged_position = position_ + overlap_size / kPageSize, .length = length_};
+  BatchHeader header{.nonce = nonce, .position = position_, .length = length_};
   header.checksum = finish_checksum(header, checksum);
   copy_bytes(get_record_bytes(header), buffers_.front().get_bytes());
   const uint64_t padded_length = round_up(length_, kPageSize);
@@ -85,8 +83,7 @@ uint64_t get_payload_size(std::span<const ByteSpan> parts) {
 }
 
 bool is_batch_header(const BatchHeader& header, uint64_t nonce, LogPosition position) {
-  return header.nonce == nonce && header.get_position() == position &&
-         header.length >= sizeof(header);
+  return header.nonce == nonce && header.position == position && header.length >= sizeof(header);
 }
 
 uint32_t compute_batch_checksum(const BatchHeader& header, ByteSpan batch) {

@@ -9,20 +9,9 @@
 
 namespace caldera::wal {
 
-// The largest predecessor whose write a batch may overlap.
-inline constexpr uint64_t kMaxOverlapSize = (kPageSize - 1) * kPageSize;
-
 struct BatchHeader {
-  LogPosition get_position() const { return tagged_position / kPageSize * kPageSize; }
-
-  // Everything before this position was durable when the batch was written.
-  LogPosition get_durable_end() const {
-    return get_position() - tagged_position % kPageSize * kPageSize;
-  }
-
   uint64_t nonce = 0;  // The superblock's secret, which data from clients cannot imitate.
-  // The position, plus the page count of the predecessor if that was not durable yet.
-  uint64_t tagged_position = 0;
+  LogPosition position = 0;
   uint32_t length = 0;    // Of the header and the records.
   uint32_t checksum = 0;  // Of the records, continued over the fields above.
 };
@@ -52,8 +41,7 @@ class BatchBuilder {
 
   LogPosition get_end() const { return position_ + length_; }
 
-  // The last `overlap_size` bytes before the batch may still be in flight when it is written.
-  SealedBatch seal(uint64_t nonce, uint64_t overlap_size = 0) &&;
+  SealedBatch seal(uint64_t nonce) &&;
 
  private:
   void append_bytes(ByteSpan bytes);

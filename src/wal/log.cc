@@ -18,8 +18,7 @@ Log::Log(Disk& disk, Random& random, const LogOptions& options, Superblock super
       superblock_(std::move(superblock)),
       space_(disk, options.growth_reserve, options.salvages),
       zones_(superblock_.zone_size),
-      salvages_(options.salvages),
-      overlaps_writes_(options.overlaps_writes) {
+      salvages_(options.salvages) {
   space_.start_checkpoint_generation(has_redundancy());
 }
 
@@ -51,7 +50,6 @@ Status Log::add_zone() {
   const uint64_t index = zones_.get_zone_index(zones_.get_end());
   const std::string announcement = encode_zone(index, *allocation).SerializeAsString();
   add_record(RecordType::kZone, {{to_bytes(announcement)}});
-  announcement_end_ = end_;
   zones_.insert_zone(index, std::move(allocation));
   return {};
 }
@@ -96,9 +94,9 @@ void Log::start_batch(uint64_t record_size) {
   CALDERA_ASSERT(end_ <= batch_limit_);
 }
 
-void Log::seal_batch(uint64_t overlap_size) {
+void Log::seal_batch() {
   if (open_batch_) {
-    sealed_batches_.push_back(std::move(*open_batch_).seal(superblock_.nonce, overlap_size));
+    sealed_batches_.push_back(std::move(*open_batch_).seal(superblock_.nonce));
     open_batch_.reset();
     open_batch_deadline_ = Instant::max();
     end_ = round_up(end_, kPageSize);
@@ -117,18 +115,8 @@ void Log::write_idle_summary() {
   }
 }
 
-// Only the open batch can record an overlap in its header. Recovery must find that header even if
-// the write in flight is torn, so that write must not announce a zone.
-bool Log::may_overlap_write() const {
-  return overlaps_writes_ && get_format_version() >= kFormatVersion4 &&
-         write_count_ < writes_.size() && sealed_batches_.empty() &&
-         announcement_end_ <= durable_end_ && !space_.is_growth_pending() &&
-         submitted_end_ - durable_end_ <= kMaxOverlapSize;
-}
-
 void Log::start_next_write() {
-  if (!status_ || !growth_.empty() || (!open_batch_ && sealed_batches_.empty()) ||
-      (write_count_ > 0 && !may_overlap_write())) {
+  if (is_writing_ || !status_ || end_ == durable_end_) {
     return;
   }
   if (sealed_batches_.empty()) {
@@ -136,8 +124,9 @@ void Log::start_next_write() {
       write_starter_.schedule_at(open_batch_deadline_);
       return;
     }
-    seal_batch(write_count_ > 0 ? submitted_end_ - durable_end_ : 0);
+    seal_batch();
   }
+  is_writing_ = true;
   if (space_.is_growth_pending()) {
     growth_.spawn(submit_after_growth());
   } else {
@@ -149,49 +138,36 @@ Task<> Log::submit_after_growth() {
   if (Status status = co_await space_.apply_growth()) {
     submit_batch();
   } else {
-    fail_log(std::move(status).error());
+    finish_write(std::move(status));
   }
 }
 
 // No checkpoint releases the zones of a batch before it is durable.
 void Log::submit_batch() {
   SealedBatch& batch = sealed_batches_.front();
-  CALDERA_ASSERT(write_count_ < writes_.size() &&
-                 batch.position == (write_count_ > 0 ? submitted_end_ : durable_end_));
+  CALDERA_ASSERT(batch.position == durable_end_);
   const uint64_t size = get_total_size(batch.pages);
   const ZoneTable::Mapping mapping = zones_.map_range(batch.position, size);
-  BatchWrite& write = writes_[(oldest_write_index_ + write_count_++) % writes_.size()];
-  write.end = submitted_end_ = batch.position + size;
-  write.start_time = get_cached_time();
-  write.is_complete = false;
+  submitted_end_ = batch.position + size;
+  write_start_time_ = get_cached_time();
   start_extent_requests(space_.get_disk(), Disk::Command::kDurableWrite, mapping.extents,
-                        mapping.offset, std::move(batch.pages), write.completion);
+                        mapping.offset, std::move(batch.pages), write_completion_);
   sealed_batches_.pop_front();
-  if (open_batch_ && may_overlap_write()) {
-    write_starter_.schedule_last();
-  }
 }
 
-// A batch is durable once its predecessor is too.
-void Log::finish_write(BatchWrite& write, Status status) {
+void Log::finish_write(Status status) {
+  is_writing_ = false;
   if (!status) {
     fail_log(std::move(status).error());
     return;
   }
-  kWriteStage.add(get_cached_time() - write.start_time);
-  write.is_complete = true;
-  if (&write != &writes_[oldest_write_index_]) {
-    return;
-  }
-  for (; write_count_ > 0 && writes_[oldest_write_index_].is_complete; --write_count_) {
-    durable_end_ = writes_[oldest_write_index_].end;
-    oldest_write_index_ = (oldest_write_index_ + 1) % writes_.size();
-  }
+  kWriteStage.add(get_cached_time() - write_start_time_);
+  durable_end_ = submitted_end_;
   durable_end_changed_.notify_all();
-  if (end_ != submitted_end_) {
+  if (end_ != durable_end_) {
     // The next batch also takes the records of the rest of this loop iteration.
     write_starter_.schedule_last();
-  } else if (end_ == durable_end_ && summary_ && summary_->has_records()) {
+  } else if (summary_ && summary_->has_records()) {
     summary_timer_.set_deadline(get_cached_time() + kSummaryDelay);
   }
 }

@@ -6,7 +6,6 @@
 //   log->append(record);  co_await log->wait_until_durable(log->get_end());
 #pragma once
 
-#include <array>
 #include <deque>
 #include <functional>
 #include <map>
@@ -42,9 +41,6 @@ struct LogOptions {
   // checksum alone, and continues after lost batches. For an owner that verifies its data end to
   // end, rejects a record with a zeroed sector, and can apply records without their predecessors.
   bool salvages = false;
-  // From format version 4, a group commit may start while the previous one is in flight. For an
-  // owner with several independent streams of records.
-  bool overlaps_writes = false;
 };
 
 // The state from which the owner recovers: `header` and `blobs`, then the records from
@@ -88,7 +84,7 @@ class Log {
   Task<Result<ReplayOutcome>> replay(RecordHandler handler);
 
   // Copies a payload, the concatenation of `parts` and `bulk_data`, into the next group commit,
-  // which starts at the end of the loop iteration or after an earlier one. Returns the position
+  // which starts at the end of the loop iteration or after the previous one. Returns the position
   // of its first byte. A record of any size below 1 GiB survives a crash whole or not at all, and
   // only with all earlier records. From format version 2, `parts` also survive damage to their
   // batch. The caller bounds get_end() - get_durable_end(). Fails with kNoSpace, or with the error
@@ -159,17 +155,6 @@ class Log {
   DiskSpace& get_space() { return space_; }
 
  private:
-  // The disk write of one batch.
-  struct BatchWrite {
-    explicit BatchWrite(Log& log)
-        : completion([this, &log](Status status) { log.finish_write(*this, std::move(status)); }) {}
-
-    LogPosition end = 0;
-    Instant start_time;
-    bool is_complete = false;
-    DiskCallback completion;
-  };
-
   Log(Disk& disk, Random& random, const LogOptions& options, Superblock superblock);
 
   bool has_redundancy() const { return get_format_version() >= kFormatVersion2; }
@@ -179,20 +164,18 @@ class Log {
   uint64_t get_summary_size_with(std::span<const ByteSpan> parts) const;
   LogPosition add_record(RecordType type, std::span<const ByteSpan> parts, ByteSpan bulk_data = {});
   void start_batch(uint64_t record_size);
-  void seal_batch(uint64_t overlap_size = 0);
+  void seal_batch();
   void request_write(Instant deadline);
   void write_idle_summary();
-  bool may_overlap_write() const;
   void start_next_write();
   Task<> submit_after_growth();
   void submit_batch();
-  void finish_write(BatchWrite& write, Status status);
+  void finish_write(Status status);
   Task<Result<std::optional<ParsedBatch>>> read_next_batch(LogReader& reader);
   Task<Result<std::optional<ParsedBatch>>> recover_batch(LogReader& reader, LogPosition position);
   Task<Result<bool>> recover_next_zone(const LogReader& reader);
   Status apply_record(LogPosition position, const ParsedRecord& record,
                       const RecordHandler& handler);
-  Task<Status> erase_batch_header(LogPosition position);
   Status apply_announcement(ByteSpan payload);
   Task<Status> switch_superblock(Superblock superblock);
 
@@ -210,7 +193,6 @@ class Log {
   uint64_t skipped_bytes_ = 0;
   uint64_t recorded_disk_size_ = 0;
   bool salvages_;
-  bool overlaps_writes_;
   bool has_damaged_batches_ = false;
   bool has_lost_records_ = false;
   bool lacks_redundancy_ = false;
@@ -222,14 +204,12 @@ class Log {
   Instant open_batch_deadline_ = Instant::max();
   std::deque<SealedBatch> sealed_batches_;
   LogPosition submitted_end_ = 0;
-  LogPosition announcement_end_ = 0;  // Of the last record that announced a zone.
-  // A ring of the writes between `durable_end_` and `submitted_end_`.
-  std::array<BatchWrite, 2> writes_{BatchWrite(*this), BatchWrite(*this)};
-  size_t oldest_write_index_ = 0;
-  size_t write_count_ = 0;
+  Instant write_start_time_;
+  bool is_writing_ = false;
   WaitQueue durable_end_changed_;
   WaitQueue failed_;
   Callback write_starter_{[this] { start_next_write(); }};
+  DiskCallback write_completion_{[this](Status status) { finish_write(std::move(status)); }};
   LazyTimer summary_timer_{[this] { write_idle_summary(); }};
   TaskScope growth_;
 };

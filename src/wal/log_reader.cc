@@ -32,19 +32,11 @@ Task<LogReader::BatchResult> LogReader::read_batch(LogPosition position) {
 }
 
 Task<Result<std::optional<LogPosition>>> LogReader::find_batch_after(LogPosition position) {
-  orphan_position_.reset();
-  for (LogPosition next = position + kPageSize; zones_.contains(next, kPageSize);
-       next += kPageSize) {
-    CO_ASSIGN_OR_RETURN(const Buffer page, co_await read_range(next, kPageSize));
-    const auto header = load_record<BatchHeader>(page.get_bytes());
-    if (!is_batch_header(header, nonce_, next)) {
-      continue;
+  for (position += kPageSize; zones_.contains(position, kPageSize); position += kPageSize) {
+    CO_ASSIGN_OR_RETURN(const Buffer page, co_await read_range(position, kPageSize));
+    if (is_batch_header(load_record<BatchHeader>(page.get_bytes()), nonce_, position)) {
+      co_return position;
     }
-    // Only the direct successor can have overlapped the write of the batch.
-    if (orphan_position_ || header.get_durable_end() != position) {
-      co_return std::exchange(orphan_position_, std::nullopt).value_or(next);
-    }
-    orphan_position_ = next;
   }
   co_return std::nullopt;
 }

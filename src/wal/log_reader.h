@@ -21,12 +21,9 @@ class LogReader {
   // Returns the batch at `position`, or nullopt if no intact one is there.
   Task<BatchResult> read_batch(LogPosition position);
 
-  // Returns the position of the first batch header after `position` in the known zones, if that or
-  // a later one proves that the batch at `position` was durable.
+  // Returns the position of the first batch header after `position` in the known zones. Batches are
+  // written one at a time, so it proves that the batch at `position` was durable.
   Task<Result<std::optional<LogPosition>>> find_batch_after(LogPosition position);
-
-  // The position of the header that the last find_batch_after() met without finding such a proof.
-  std::optional<LogPosition> get_orphan_position() const { return orphan_position_; }
 
   // Restores the predecessor of the batch at `position` from its summary, if that is intact.
   Task<BatchResult> restore_batch_before(LogPosition position);
@@ -51,7 +48,6 @@ class LogReader {
   const ZoneTable& zones_;
   uint64_t nonce_;
   LogPosition max_batch_end_ = 0;
-  std::optional<LogPosition> orphan_position_;
   LogPosition window_position_ = 0;
   Buffer window_;
 };

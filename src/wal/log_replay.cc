@@ -34,9 +34,6 @@ Task<Result<ReplayOutcome>> Log::replay(RecordHandler handler) {
     has_damaged_batches_ = lacks_redundancy_ = true;
     co_return ReplayOutcome::kDamaged;
   }
-  if (const std::optional<LogPosition> orphan = reader.get_orphan_position()) {
-    CO_RETURN_IF_ERROR(co_await erase_batch_header(*orphan));
-  }
   if (last_batch && has_redundancy()) {
     if (last_batch->records.size() == 1 && last_batch->records[0].type == RecordType::kSummary) {
       summary_.emplace(last_batch->position);
@@ -46,15 +43,6 @@ Task<Result<ReplayOutcome>> Log::replay(RecordHandler handler) {
   }
   is_writable_ = true;
   co_return ReplayOutcome::kComplete;
-}
-
-// A batch that has outlived its torn predecessor must not become the successor of a new one.
-Task<Status> Log::erase_batch_header(LogPosition position) {
-  CALDERA_ASSERT(position > end_);
-  const ZoneTable::Mapping mapping = zones_.map_range(position, kPageSize);
-  co_return co_await write_extents(space_.get_disk(), mapping.extents, mapping.offset,
-                                   {Buffer::allocate_zeroed(kPageSize)},
-                                   Disk::Durability::kDurable);
 }
 
 Task<Result<std::optional<ParsedBatch>>> Log::read_next_batch(LogReader& reader) {

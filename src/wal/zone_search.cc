@@ -17,10 +17,10 @@ Task<Result<std::optional<Extent>>> search_for_zone(Disk& disk, const Superblock
     for (uint64_t offset = 0; offset < length; offset += kPageSize) {
       const auto header = load_record<BatchHeader>(pages.data.get_bytes().subspan(offset));
       if (header.nonce != superblock.nonce ||
-          header.get_position() / superblock.zone_size != zone_index) {
+          header.position / superblock.zone_size != zone_index) {
         continue;
       }
-      const Extent implied{start + offset - header.get_position() % superblock.zone_size,
+      const Extent implied{start + offset - header.position % superblock.zone_size,
                            superblock.zone_size};
       if (std::exchange(zone, implied).value_or(implied) != implied) {
         co_return std::nullopt;

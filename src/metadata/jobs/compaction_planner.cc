@@ -13,6 +13,9 @@ namespace {
 // Examining a range costs about as much as this many chunks, besides its own.
 constexpr size_t kRangeWorkCount = 32;
 
+// Commits wait for a step of the sweep, so the steps of a busy shard are smaller by this factor.
+constexpr size_t kBusySweepDivisor = 4;
+
 // A job relocates up to one block for this many entries, which amortizes the merge of a large
 // range.
 constexpr uint64_t kEntriesPerRelocatedBlock = 16;
@@ -154,9 +157,10 @@ std::optional<proto::CompactionJob> CompactionPlanner::sweep_ranges() {
   if (get_time() < std::max(next_sweep_time_, sweep_resume_time_)) {
     return std::nullopt;
   }
+  const size_t max_work_count =
+      divide_round_up(options_.max_examined_chunk_count, may_defer_work() ? kBusySweepDivisor : 1);
   size_t work_count = 0;
-  for (size_t count = ranges_.size(); count > 0 && work_count < options_.max_examined_chunk_count;
-       --count) {
+  for (size_t count = ranges_.size(); count > 0 && work_count < max_work_count; --count) {
     last_swept_key_ = find_next(ranges_, last_swept_key_)->first;
     if (auto job = examine_range(last_swept_key_, work_count)) {
       pace_sweep();
@@ -167,9 +171,12 @@ std::optional<proto::CompactionJob> CompactionPlanner::sweep_ranges() {
   return std::nullopt;
 }
 
+bool CompactionPlanner::may_defer_work() const {
+  return !is_idle() && !is_critical(cluster_.get_space());
+}
+
 void CompactionPlanner::pace_sweep() {
-  if (!is_idle() && !is_critical(cluster_.get_space()) &&
-      ++deferrable_job_count_ % options_.max_deferrable_job_count == 0) {
+  if (may_defer_work() && ++deferrable_job_count_ % options_.max_deferrable_job_count == 0) {
     sweep_resume_time_ = get_time() + options_.refresh_interval;
   }
 }

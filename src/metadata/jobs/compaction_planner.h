@@ -78,6 +78,7 @@ class CompactionPlanner {
   OptionalJob examine_best_ranges();
   OptionalJob examine_changed_ranges();
   OptionalJob sweep_ranges();
+  bool may_defer_work() const;
   void pace_sweep();
 
   // Claims a job for a tracked range if it needs one. Stops tracking a range that cannot need one.

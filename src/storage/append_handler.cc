@@ -40,6 +40,9 @@ void AppendHandler::run() {
   for (; append != pending_.end() && !log.get_status(); ++append) {
     append->responder.send_error(log.get_status().error());
   }
+  if (append != pending_.begin()) {
+    store_.get_pacer().resume_transfers();
+  }
   pending_.erase(pending_.begin(), append);
   if (!pending_.empty()) {
     log.notify_when_durable(*this);

@@ -75,7 +75,7 @@ class FragmentStore {
   }
 
   const FragmentIndex& get_index() const { return state_->index; }
-  const IoPacer& get_pacer() const { return state_->pacer; }
+  IoPacer& get_pacer() { return state_->pacer; }
   wal::Log& get_log() { return *state_->log; }
   proto::NodeSpace get_space() const;
 

@@ -35,15 +35,11 @@ class IoPacer {
     return get_cached_time() < last_foreground_time_ + kContentionPeriod;
   }
 
-  // Also resumes the transfers whose pause has ended.
-  void record_append() {
-    last_append_time_ = last_foreground_time_ = get_cached_time();
-    resumed_transfer_count_ = 0;
-    append_arrived_.notify_all();
-  }
+  void record_append() { last_append_time_ = last_foreground_time_ = get_cached_time(); }
 
-  // Counts the transfers that have started after a pause, since the last append.
-  unsigned get_resumed_transfer_count() const { return resumed_transfer_count_; }
+  // Resumes the transfers whose pause has ended. Call it when an append has become durable: a
+  // transfer that starts earlier delays that append's flush.
+  void resume_transfers() { append_completed_.notify_all(); }
 
   // Returns how long a log record that no client awaits should wait for the next append. By itself
   // it would cost a flush, during which that append could not start.
@@ -77,9 +73,8 @@ class IoPacer {
     if (const Instant end_time = queue.pause_end_time; get_time() < end_time) {
       const Instant deadline = end_time + std::min(queue.max_pause_extension, get_record_delay());
       while (get_cached_time() < end_time) {
-        co_await append_arrived_.wait_until(deadline);
+        co_await append_completed_.wait_until(deadline);
       }
-      ++resumed_transfer_count_;
     }
     const Instant start_time = get_time();
     T result = co_await transfer;
@@ -112,8 +107,7 @@ class IoPacer {
   static constexpr double kBackgroundPauseFactor = 11;
   static constexpr Duration kDestageDelayHighWatermark = 100ms;
   static constexpr Duration kMaxPause = 20ms;
-  // Within these limits a pause lasts until the next append, whose wakeups the transfer then
-  // shares.
+  // Within these limits a pause lasts until the next resume_transfers().
   static constexpr int kPauseExtensionFactor = 6;
   static constexpr Duration kMaxPauseExtension = 3ms;
 
@@ -139,8 +133,7 @@ class IoPacer {
   double cluster_free_fraction_ = 1;
   Instant last_foreground_time_ = Instant::min();
   Instant last_append_time_ = Instant::min();
-  unsigned resumed_transfer_count_ = 0;
-  WaitQueue append_arrived_;
+  WaitQueue append_completed_;
 };
 
 }  // namespace caldera::storage

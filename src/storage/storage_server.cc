@@ -64,11 +64,10 @@ void StorageServer::handle_append(const rpc::IncomingMessage& request, rpc::Resp
   }
 }
 
-// The reads and transfers that start with an append normally complete before its durable write. So
-// the thread wakes once for all of them, and their replies share one send.
+// The reads that start with an append normally complete before its durable write. So the thread
+// wakes once for all of them, and their replies share one send.
 void StorageServer::coalesce_wakeups() const {
-  const unsigned request_count =
-      1 + reads_.get_direct_read_count() + store_.get_pacer().get_resumed_transfer_count();
+  const unsigned request_count = 1 + reads_.get_direct_read_count();
   Scheduler::get_current().coalesce_next_wakeup({request_count, kMaxCoalescingDelay});
 }
 
@@ -111,7 +110,7 @@ Task<Result<rpc::Reply<proto::ClaimResponse>>> StorageServer::handle_claim(
     rpc::Received<proto::ClaimHistoryRequest> message) {
   const proto::ClaimHistoryRequest& request = message.body;
   CO_RETURN_IF_ERROR(store_.check_node(NodeId(request.node())));
-  if (request.format_version() != 0 &&
+  if (request.format_version() > store_.get_format_version() &&
       request.claim().cluster_uuid() == store_.get_identity().cluster_uuid) {
     CO_RETURN_IF_ERROR(check_format_supported(request.format_version(), "the metadata group"));
     const Semaphore::Permit lock = co_await format_lock_.acquire();

@@ -29,10 +29,12 @@ Task<Duration> time_transfers(IoPacer& pacer, IoPriority priority, bool is_conte
   co_return get_time() - start_time;
 }
 
-Task<> simulate_appends(IoPacer& pacer, Duration interval) {
+Task<> simulate_appends(IoPacer& pacer, Duration interval, Duration write_time = {}) {
   for (;;) {
     pacer.record_append();
-    co_await sleep_for(interval);
+    co_await sleep_for(write_time);
+    pacer.resume_transfers();
+    co_await sleep_for(interval - write_time);
   }
 }
 
@@ -70,6 +72,12 @@ TEST_F(IoPacerTest, PauseEndsWithTheNextAppendUnlessThatIsLate) {
   }
   process.execute([&] { pacer.record_append(); });
   EXPECT_EQ(count_transfer_times(IoPriority::kBackground, true), 1 + 3 + 12 * (kTransferCount - 1));
+}
+
+TEST_F(IoPacerTest, PauseEndsOnlyOnceTheAppendIsDurable) {
+  // The first pause lasts until 12, and the next append is written from 12 to 14.
+  process.spawn(simulate_appends(pacer, 12 * kTransferTime, 2 * kTransferTime));
+  EXPECT_EQ(count_transfer_times(IoPriority::kBackground, true), 1 + 2 + 12 * (kTransferCount - 1));
 }
 
 TEST_F(IoPacerTest, SerializesLargeWritesWithoutPauses) {

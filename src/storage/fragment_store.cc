@@ -57,12 +57,9 @@ Result<wal::LogPosition> FragmentStore::append_extents(std::span<const AppendExt
   RETURN_IF_ERROR(validate_extents(extents, data));
   RETURN_IF_ERROR(check_space(proto::SPACE_CLASS_USER, extents.size_bytes() + data.size()));
   const uint64_t used_bytes = state_->index.get_used_bytes();
-  const wal::LogPosition zones_end = state_->log->get_zones().get_end();
   RETURN_IF_ERROR(state_->log_extents(extents, data, Duration::zero()));
   CALDERA_ASSERT(state_->index.get_used_bytes() == used_bytes + data.size());
-  if (state_->log->get_zones().get_end() != zones_end) {
-    cleaner_.notify_change();
-  }
+  cleaner_.notify_append();
   state_->pacer.record_append();
   for (const AppendExtent& extent : extents) {
     if (extent.offset == 0) {
@@ -301,7 +298,7 @@ Task<Status> FragmentStore::store_history_position(ShardId group, uint64_t posit
   CO_RETURN_IF_ERROR(
       state_->log->append(to_bytes(encode_history_record(group, position)),
                           is_urgent ? Duration() : state_->pacer.get_record_delay()));
-  cleaner_.notify_change();
+  cleaner_.notify_append();
   state_->index.raise_history_position(group, position);
   co_return co_await state_->log->wait_until_durable(state_->log->get_end());
 }
@@ -316,7 +313,7 @@ Status FragmentStore::append_witnessed_commits(ShardId group, const WitnessedCom
   if (get_format_version() >= kFormatVersion4) {
     const std::string prefix = encode_commits_prefix(group, commits);
     RETURN_IF_ERROR(state_->log->append({{to_bytes(prefix)}}, commits.entries.get_bytes()));
-    cleaner_.notify_change();
+    cleaner_.notify_append();
   }
   // The copy does not pin a receive buffer.
   state_->index.merge_witnessed_commits(

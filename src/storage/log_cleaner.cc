@@ -31,7 +31,9 @@ constexpr uint64_t kReleasedZonesPerCheckpoint = 16;
 constexpr uint64_t kReleasedBytesPerCheckpointByte = 8;
 constexpr uint64_t kReplayFactor = 4;
 
-constexpr size_t kExtentsPerYield = 16384;
+constexpr size_t kExtentsPerYield = 65536;
+// The cache misses of a segment's lookup take as long as a scan of this many extents.
+constexpr size_t kExtentsPerSegmentLookup = 64;
 
 uint64_t get_checkpoint_spacing(const SpaceState& space) {
   return std::max(kReleasedZonesPerCheckpoint * space.zone_size,
@@ -66,6 +68,13 @@ LogCleaner::LogCleaner(StoreState& state, CheckFunction check_fragment)
 void LogCleaner::notify_change() {
   has_changes_ = true;
   changed_.notify_all();
+}
+
+void LogCleaner::notify_append() {
+  const wal::LogPosition zones_end = state_.log->get_zones().get_end();
+  if (std::exchange(notified_zones_end_, zones_end) != zones_end) {
+    notify_change();
+  }
 }
 
 void LogCleaner::request_checkpoint() {
@@ -174,23 +183,30 @@ HashSet<uint64_t> LogCleaner::choose_zones(LogUsage usage) const {
 
 // Returns the extents in `zones`, in log order.
 Task<std::vector<LocatedExtent>> LogCleaner::find_extents(HashSet<uint64_t> zones) const {
-  const auto& segments = state_.index.get_segments();
+  const wal::ZoneTable& table = state_.log->get_zones();
+  // Sparse zones are old, so one comparison excludes most extents.
+  const wal::LogPosition end =
+      zones.empty() ? 0 : (std::ranges::max(zones) + 1) * table.get_zone_size();
   std::vector<LocatedExtent> extents;
-  size_t visited_count = 0;
-  for (std::optional<FragmentId> cursor; !segments.list_after(cursor).empty();) {
-    const auto& [id, segment] = segments.list_after(cursor).front();
-    for (size_t index = 0; index < segment.size(); ++index) {
-      const LocatedExtent located = locate_extent(id, segment, index);
-      if (touches_zones(state_.log->get_zones(), located, zones)) {
-        extents.push_back(located);
+  for (std::optional<FragmentId> cursor;;) {
+    size_t visited_count = 0;
+    for (const auto& [id, segment] : state_.index.get_segments().list_after(cursor)) {
+      for (size_t index = 0; index < segment.size(); ++index) {
+        if (segment[index].position < end &&
+            touches_zones(table, locate_extent(id, segment, index), zones)) {
+          extents.push_back(locate_extent(id, segment, index));
+        }
+      }
+      cursor = id;
+      visited_count += kExtentsPerSegmentLookup + segment.size();
+      if (visited_count >= kExtentsPerYield) {
+        break;
       }
     }
-    cursor = id;
-    visited_count += segment.size();
-    if (visited_count >= kExtentsPerYield) {
-      co_await yield_to_loop();
-      visited_count = 0;
+    if (visited_count < kExtentsPerYield) {
+      break;
     }
+    co_await yield_to_loop();
   }
   std::ranges::sort(extents, {}, &LocatedExtent::position);
   co_return extents;

@@ -20,6 +20,9 @@ class LogCleaner {
   // Call after each change to the store. An unchanged store costs no wakeups.
   void notify_change();
 
+  // The same for a change that only extends the log. It counts once the log has taken another zone.
+  void notify_append();
+
   // Makes the next decision write a checkpoint, and retry the zones that were unreadable.
   void request_checkpoint();
 
@@ -54,6 +57,7 @@ class LogCleaner {
   StoreState& state_;
   CheckFunction check_fragment_;
   HashSet<uint64_t> unreadable_zones_;  // They stay until their unreadable extents are deleted.
+  wal::LogPosition notified_zones_end_ = 0;
   bool has_changes_ = true;
   bool is_checkpoint_requested_ = false;
   WaitQueue changed_;

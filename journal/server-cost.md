@@ -114,6 +114,12 @@ bench/main-job --rate 50000 --volume-size 296M --warmup 35 --duration 32
 The third run before the changes measures its host. The storage nodes wake a tenth more often, because a slice now completes by itself and batches are 4% more frequent.
 The p99 of 22 ms came from two seconds without cleaning, in which no log write took over 8 ms.
 
+## Checkpoints on nearly full disks
+
+On 100 machines with 1% free, each storage node wrote 4 checkpoints of about 5 MB a second, which was about 40% of its disk writes. A busy node wrote
+one whenever its empty zones exceeded a quarter of the available bytes, whatever that cost. It now waits until they hold 4 times the checkpoint's size, or
+as many bytes as are available. That should save up to three quarters of them, and keeps up to that much more space in empty zones. It was not measured.
+
 ## What stands in the way
 
 A batch costs about 5 ms in the servers whatever its size: 23 durable writes and some 50 wakeups, a third of them for witnesses. At 270 batches a second, that is

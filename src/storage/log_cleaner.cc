@@ -30,6 +30,8 @@ constexpr uint64_t kMaxRelocatedZones = 4;  // Live bytes for each pass, in zone
 constexpr uint64_t kReleasedZonesPerCheckpoint = 16;
 constexpr uint64_t kReleasedBytesPerCheckpointByte = 8;
 constexpr uint64_t kReplayFactor = 4;
+// The multiple for a busy disk that is short of space, unless fewer bytes than that are available.
+constexpr uint64_t kMinReleasedBytesPerCheckpointByte = 4;
 
 constexpr size_t kExtentsPerYield = 65536;
 // The cache misses of a segment's lookup take as long as a scan of this many extents.
@@ -155,10 +157,11 @@ bool LogCleaner::should_checkpoint(const LogUsage& usage) const {
   const uint64_t spacing = get_checkpoint_spacing(space);
   const uint64_t available_bytes = space.get_available_bytes(proto::SPACE_CLASS_USER);
   // Empty zones do not count as available, so a node that is not busy keeps few of them.
+  const uint64_t busy_bytes = std::max(
+      {available_bytes / 4, get_headroom(space, available_bytes),
+       std::min(available_bytes, kMinReleasedBytesPerCheckpointByte * space.checkpoint_size)});
   const uint64_t tolerated_bytes =
-      std::min(spacing, state_.pacer.is_contended()
-                            ? std::max(available_bytes / 4, get_headroom(space, available_bytes))
-                            : available_bytes / 16);
+      std::min(spacing, state_.pacer.is_contended() ? busy_bytes : available_bytes / 16);
   const uint64_t replay_bytes =
       state_.log->get_durable_end() -
       std::min(state_.log->get_durable_end(), state_.log->get_checkpoint().replay_position);

@@ -92,7 +92,7 @@ That needs a binary profile of 4 MB in the repository, which every change makes 
 |---|---|
 | Slices start once an append is durable | See above |
 | A busy shard's sweep examines 2,500 chunks in a step, not 10,000 | The sweep was 8% of the leader, in iterations of 1 to 5 ms. Not measured afterwards. |
-| Only a new zone wakes the log cleaner, not each witness record | Not measured. It was up to 50 of a node's 1,200 wakeups a second. |
+| Withdrawn after the runs below: only a new zone wakes the log cleaner, not each witness record | Not measured. It was up to 50 of a node's 1,200 wakeups a second. |
 | The cleaner's search makes one lookup for each segment, and one comparison for most extents | Not measured |
 
 Together, in alternating runs on an idle VM, where cleaning ran in about the last third:
@@ -119,6 +119,12 @@ The p99 of 22 ms came from two seconds without cleaning, in which no log write t
 On 100 machines with 1% free, each storage node wrote 4 checkpoints of about 5 MB a second, which was about 40% of its disk writes. A busy node wrote
 one whenever its empty zones exceeded a quarter of the available bytes, whatever that cost. It now waits until they hold 4 times the checkpoint's size, or
 as many bytes as are available. That should save up to three quarters of them, and keeps up to that much more space in empty zones. It was not measured.
+
+## An open bug that these changes exposed
+
+In the parent of the commit "Let witness records wake the log cleaner again", `cluster_simulation --seed 175` fails. The leader has cut links, a second
+metadata node restarts every 283 ms, and a third has a hung disk. The leader steps down, and the other four elect nobody for 129 s. One of them had a damaged
+disk 30 s earlier. The changes touch no Raft code and only shift the timing. **The cause was not found, and that commit does not fix it.**
 
 ## What stands in the way
 

@@ -298,7 +298,7 @@ Task<Status> FragmentStore::store_history_position(ShardId group, uint64_t posit
   CO_RETURN_IF_ERROR(
       state_->log->append(to_bytes(encode_history_record(group, position)),
                           is_urgent ? Duration() : state_->pacer.get_record_delay()));
-  cleaner_.notify_append();
+  cleaner_.notify_change();
   state_->index.raise_history_position(group, position);
   co_return co_await state_->log->wait_until_durable(state_->log->get_end());
 }
@@ -313,7 +313,7 @@ Status FragmentStore::append_witnessed_commits(ShardId group, const WitnessedCom
   if (get_format_version() >= kFormatVersion4) {
     const std::string prefix = encode_commits_prefix(group, commits);
     RETURN_IF_ERROR(state_->log->append({{to_bytes(prefix)}}, commits.entries.get_bytes()));
-    cleaner_.notify_append();
+    cleaner_.notify_change();
   }
   // The copy does not pin a receive buffer.
   state_->index.merge_witnessed_commits(

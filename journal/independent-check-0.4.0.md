@@ -86,6 +86,9 @@ Clients were libnbd and the recorder of `promises`, with relays where a row says
 | Shares of the free space | Five gateways under faults, and a fill with eight | No violation, but see below. |
 | The storage nodes' log cleaner | 8 rounds of `promises.soak --excess-faults`, before the change of the checkpoints' rate | No violation |
 
+After the last change of the code, these passed again: the upgrade with a failover, a move and a removal, two rounds of moves under faults, 37 faults of
+gateways beside moves, and scheduled backups beside moves. So did four kills of all storage nodes of a full cluster under the recorded load.
+
 No run lost an acknowledged write or returned a stale read.
 
 | | Bug | Found by | Test | State |

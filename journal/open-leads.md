@@ -74,3 +74,4 @@ One unreadable map page or block of zeros excuses every `EIO`.
 Seed 535 mounted old metadata disks although no commit had been answered since their copy. That fault now requires one.
 The ledger also records references from edits and reference lists, so it implies no commit. The seed was not replayed.
 
+Seen once on 500 machines with 2% free: a flapping rack stalled the writes of nearly every gateway for [up to 46 s](scale-of-0.4.0.md#the-flapping-rack).

@@ -112,7 +112,7 @@ These figures date from commit 028fc4e or earlier, with an older write path, on 
 
 ## Scaling
 
-![Operations per second on 100 and 1,000 machines](../docs/images/scaling.svg)
+
 
 100 one-core machines served 186,000 operations a second, and 1,000 served **1.49 million** (target: 2
 million), at a write p50 of 1.3 s and almost without compaction. That is 80% of the rate for each machine,

@@ -45,8 +45,8 @@ Task<Status> load_shard_backups(Context context, ShardId shard,
   proto::ListBackupStatesRequest request;
   request.set_schedule(schedule.last_run().schedule());
   request.set_volume_prefix(schedule.settings().volume_prefix());
-  co_return co_await read_pages(context, shard, methods::kListBackupStates,
-                                request, [&](const auto& page) {
+  co_return co_await read_pages(context, shard, methods::kListBackupStates, request,
+                                [&](const auto& page) {
                                   for (const proto::BackupState& state : page.states()) {
                                     volumes.push_back(make_backup_info(schedule, state, jobs));
                                   }
@@ -91,18 +91,16 @@ Task<Result<BackupReport>> load_backup_report(Context context, proto::ScheduleLi
     co_return report;
   }
   CO_ASSIGN_OR_RETURN(const auto activity,
-                      co_await call_cluster_group(context,
-                                                  methods::kGetBackupActivity, {}));
+                      co_await call_cluster_group(context, methods::kGetBackupActivity, {}));
   ActiveJobs jobs;
   for (const proto::BackupActivity::Job& job : activity.jobs()) {
     jobs[{job.schedule(), job.volume()}] = job;
   }
   for (const proto::SnapshotSchedule& schedule : schedules.schedules()) {
     if (has_backup(schedule)) {
-      CO_RETURN_IF_ERROR(
-          co_await run_for_each_shard(context, [&](ShardId shard) {
-            return load_shard_backups(context, shard, schedule, jobs, report.volumes);
-          }));
+      CO_RETURN_IF_ERROR(co_await run_for_each_shard(context, [&](ShardId shard) {
+        return load_shard_backups(context, shard, schedule, jobs, report.volumes);
+      }));
     }
   }
   const auto get_key = [](const VolumeBackupInfo& info) {

@@ -62,9 +62,12 @@ def test_report_counts_the_seconds_that_all_generators_share(scratch_directory):
     # Each generator is three times as fast while the other one is idle.
     for start_time, counts in ((0, [300] * 5 + [100] * 5), (5, [100] * 5 + [300] * 5)):
         phase = {"start_time": start_time, "seconds": 10, "operations_per_second": 200,
+                 "gateway": f"gateway-{start_time}",
                  "target_rate": None, "unverified_read_count": 0, "writes": latencies,
                  "reads": latencies, "timeline": [[count, 1, 1] for count in counts]}
         (scratch_directory / f"peak.gateway-{start_time}.json").write_text(
-            json.dumps({"volume_count": 1, "phases": [phase]}))
+            json.dumps({"volume_count": 1, "phases": [phase],
+                        "step_times": [["prefill", -1], ["measurement", start_time]]}))
     [figures] = json.loads(run_tool(FLEET, "report", "peak", scratch_directory, "--json"))
     assert (figures["operations_per_second"], figures["common_operations_per_second"]) == (400, 200)
+    assert figures["step_seconds"] == {"prefill": {"min": 1, "p50": 1, "p90": 1, "max": 6}}

@@ -130,7 +130,8 @@ TEST_F(SchedulesTest, WrongClockOfTheLeaderDoesNotShortenTheTimeInTheTrash) {
 TEST_F(SchedulesTest, OmittedSettingsAndLimitsStay) {
   ASSERT_THAT(run(set_schedule, {"s", 3600, 60, 7, "db"}), is_success());
   ASSERT_THAT(run(set_schedule, {.name = "s", .keep_count = 3}), is_success());
-  EXPECT_THAT(static_cast<Schedule>(get_schedule()), testing::FieldsAre("s", 3600, 60, 3, "db", "", 0, 0));
+  EXPECT_THAT(static_cast<Schedule>(get_schedule()),
+              testing::FieldsAre("s", 3600, 60, 3, "db", "", 0, 0));
 
   ASSERT_THAT(run(set_volume_limits, "web", {100, kMiB, 5}), is_success());
   ASSERT_THAT(run(set_volume_limits, "web", {.iops = 200}), is_success());
@@ -147,7 +148,8 @@ TEST_F(SchedulesTest, ConcurrentChangesOfDifferentSettingsAllApply) {
   changes.push_back(set_volume_limits(make_context(), "web", {.iops = 200}));
   changes.push_back(set_volume_limits(make_context(), "web", {.bytes_per_second = kMiB}));
   ASSERT_THAT(get_client_process().run(run_all(std::move(changes))), is_success());
-  EXPECT_THAT(static_cast<Schedule>(get_schedule()), testing::FieldsAre("s", 3600, 60, 30, "web", "", 0, 0));
+  EXPECT_THAT(static_cast<Schedule>(get_schedule()),
+              testing::FieldsAre("s", 3600, 60, 30, "web", "", 0, 0));
   EXPECT_THAT(run(get_volume_info, "web")->limits, testing::FieldsAre(200, kMiB, 1));
 }
 

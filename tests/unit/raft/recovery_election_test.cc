@@ -1,4 +1,5 @@
 // What counts as evidence in a recovery election, and how vacancies keep failed voters out of it.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/raft/replica_cluster.h"
@@ -203,6 +204,45 @@ TEST_F(RaftRecoveryElection, ThreeOldDisksFromATimeOfVacanciesCauseNoFork) {
   cluster.run_for(3s);
   ASSERT_TRUE(cluster.find_leader());
   EXPECT_EQ(get_voter_count(), 7);
+}
+
+// Leader 6 is cut from nodes 0 and 1. Node 2 restarts, and node 3 stops.
+class RaftCutLeader : public RaftRecoveryElection {
+ protected:
+  void inject_faults(Duration cut_duration) {
+    cluster.set_filter([](const Packet& packet) {
+      const auto [low, high] = std::minmax(packet.sender, packet.recipient);
+      return low > 1 || high != 6;
+    });
+    cluster.run_for(cut_duration);
+    crash_nodes({3});
+    restart_nodes({2});
+    cluster.run_for(3s);
+  }
+};
+
+TEST_F(RaftCutLeader, IsReplacedIfItHasVacatedNoMember) {
+  inject_faults(kVacancyTimeout / 2);
+  cluster.expect_commit(10s);
+}
+
+// Known issue: journal/bugs/cut-leader-vacates-members.md.
+TEST_F(RaftCutLeader, IsReplacedAfterTheVacancyTimeout) {
+  inject_faults(kVacancyTimeout + 1s);
+  const bool has_leader = cluster.wait_for_leader(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_leader), "has_leader");
+}
+
+TEST_F(RaftCutLeader, GroupContinuesWhenTheStoppedVoterReturns) {
+  inject_faults(kVacancyTimeout + 1s);
+  restart_nodes({3});
+  cluster.expect_commit(10s);
+}
+
+TEST_F(RaftCutLeader, GroupContinuesWhenTheStoppedVoterIsDeclaredLost) {
+  inject_faults(kVacancyTimeout + 1s);
+  declare_nodes_lost({3});
+  cluster.expect_commit(10s);
 }
 
 // One declared voter leaves a tolerance of two old disks, so the three others must store each

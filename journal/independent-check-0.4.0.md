@@ -96,7 +96,7 @@ No run lost an acknowledged write or returned a stale read.
 | 8 | A backup of an older snapshot expired that of a newer one, after a move, a rollback or the newer snapshot's deletion. | Reading the refusal | `test_old_snapshot_does_not_displace_a_newer_backup` | Fixed |
 | 9 | After a move, which the balancer makes by default, the volume's `used_bytes` was 0. The manual says to bill that figure. | `volume usage` after a move | `test_used_bytes_follow_a_volume` | Fixed, except for a deleted snapshot, as the manual says |
 | 10 | A guest that had run under a relay of 0.3.0 never got failover. The shard took it for a direct client. | The upgrade as typed | `test_inherited_writer_fails_over` | Fixed |
-| 11 | After a change of the repository, `backup status` says `ok` although the new one is empty. | Reading the shard's record | `test_status_shows_no_backup_that_the_repository_lacks` | Open |
+| 11 | After a change of the repository, `backup status` says `ok` although the new one is empty. | Reading the shard's record | `test_status_shows_no_backup_that_the_repository_lacks` | Fixed |
 | 12 | A second flattening across shards stores each snapshot in full: 40 snapshots grew from 5.5 to 150 MiB. The automatic flattening of an overwritten volume did not cause it. | Repeating a removal | `test_second_shard_removal.py` | Open |
 | 13 | The removal of a shard with 20 clones filled a cluster to 3% free, and its cancellation stopped no copy. Writes continued. | A removal without enough space | `test_cancelled_shard_removal.py` | Open |
 

@@ -45,6 +45,7 @@ Task<Status> load_shard_backups(Context context, ShardId shard,
   proto::ListBackupStatesRequest request;
   request.set_schedule(schedule.last_run().schedule());
   request.set_volume_prefix(schedule.settings().volume_prefix());
+  request.set_repository(get_repository_tag(schedule.settings().backup().repository()));
   co_return co_await read_pages(context, shard, methods::kListBackupStates, request,
                                 [&](const auto& page) {
                                   for (const proto::BackupState& state : page.states()) {

@@ -162,6 +162,7 @@ class BackupRunner {
     }
     proto::RecordBackupRequest record;
     record.set_volume(job.volume());
+    record.set_repository(get_repository_tag(job.repository()));
     record.mutable_snapshot()->set_name(job.snapshot());
     record.mutable_snapshot()->set_created_at_ms(source->get_description().created_at_ms());
     CO_RETURN_IF_ERROR(co_await call_with_redirects(cluster_, shard, methods::kRecordBackup, record,

@@ -134,3 +134,18 @@ def test_status_api_and_metrics_show_failures_and_backups(cluster: Cluster, buck
     assert_contents(cluster.attach("restored"), model.contents)
     for log in cluster.read_logs().values():
         assert SECRET_ACCESS_KEY not in log and bucket.encryption_key not in log
+
+
+def test_status_shows_no_backup_that_the_repository_lacks(cluster: Cluster, bucket: Bucket) -> None:
+    configure_workers(cluster, bucket.config_path)
+    cluster.run("volume", "create", "vm", "--size", MIB)
+    cluster.run("schedule", "set", "nightly", "--every", "2s", "--keep", 1, "--keep-backups", 1,
+                "--repository", f"{bucket.address}/old")
+    wait_until(lambda: get_state(cluster)["last_snapshot"], "the first backup")
+    finish_backups(cluster)
+
+    cluster.run("schedule", "set", "nightly", "--repository", f"{bucket.address}/new")
+
+    assert not get_state(cluster)["last_snapshot"] or bucket.list_objects("new/manifests/")
+    wait_until(lambda: get_state(cluster)["last_snapshot"], "the backup in the new repository")
+    assert bucket.list_objects("new/manifests/")

@@ -133,6 +133,7 @@ Task<> BackupCoordinator::load_queue(ShardId shard, Queue& queue) {
   proto::ListBackupStatesRequest request;
   request.set_schedule(queue.schedule.last_run().schedule());
   request.set_volume_prefix(queue.schedule.settings().volume_prefix());
+  request.set_repository(get_repository_tag(queue.schedule.settings().backup().repository()));
   std::map<JobKey, Job> jobs;
   do {
     const auto page =

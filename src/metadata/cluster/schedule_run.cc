@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "metadata/recovery/witness_wait.h"
+#include "protocol/backup_job_methods.h"
 #include "protocol/snapshot_set_methods.h"
 #include "protocol/staggered_calls.h"
 #include "protocol/trash_name.h"
@@ -93,7 +94,10 @@ class RunAttempt {
     proto::DeleteSnapshotSetRequest deletion;
     *deletion.mutable_expired()->mutable_run() = schedule_.last_run();
     deletion.mutable_expired()->set_keep_count(schedule_.settings().keep_count());
-    deletion.mutable_expired()->set_awaits_backups(schedule_.settings().has_backup());
+    if (schedule_.settings().has_backup()) {
+      deletion.mutable_expired()->set_backup_repository(
+          get_repository_tag(schedule_.settings().backup().repository()));
+    }
     do {
       CO_ASSIGN_OR_RETURN(const auto page, co_await context_.cluster.call_shard(
                                                shard, methods::kDeleteSnapshotSet, deletion));

@@ -15,13 +15,14 @@ void describe_snapshot(const SnapshotState& snapshot, proto::ScheduledSnapshot& 
 
 }  // namespace
 
-BackupPosition find_backup_position(const VolumeState& volume, uint64_t schedule) {
+BackupPosition find_backup_position(const VolumeState& volume, uint64_t schedule,
+                                    uint32_t repository) {
   BackupPosition position;
   for (const SnapshotState& snapshot : std::views::reverse(volume.snapshots)) {
     if (snapshot.schedule != schedule) {
       continue;
     }
-    if (snapshot.has_backup) {
+    if (snapshot.backup_repository == repository) {
       position.last = &snapshot;
       break;
     }
@@ -38,7 +39,9 @@ Result<proto::Empty> commands::record_backup(ShardState& state,
     if (const auto position = snapshots.find(request.snapshot().name());
         position != snapshots.end() &&
         position->created_at_ms == request.snapshot().created_at_ms()) {
-      snapshots.modify(position, [](SnapshotState& snapshot) { snapshot.has_backup = true; });
+      snapshots.modify(position, [&](SnapshotState& snapshot) {
+        snapshot.backup_repository = request.repository();
+      });
     }
   }
   return proto::Empty();
@@ -50,7 +53,8 @@ Result<proto::ListBackupStatesResponse> queries::list_backup_states(
   constexpr size_t kComparisonsPerItem = 32;
   proto::ListBackupStatesResponse response;
   const auto add_volume = [&](VolumeId id, const VolumeState& volume) {
-    const BackupPosition position = find_backup_position(volume, request.schedule());
+    const BackupPosition position =
+        find_backup_position(volume, request.schedule(), request.repository());
     if (!is_trash_name(volume.name) &&
         (position.next != nullptr || volume.name.starts_with(request.volume_prefix()))) {
       proto::BackupState& output = *response.add_states();

@@ -13,7 +13,9 @@ struct BackupPosition {
   uint32_t pending_count = 0;           // All after it.
 };
 
-BackupPosition find_backup_position(const VolumeState& volume, uint64_t schedule);
+// Only backups in the repository with the tag `repository` count.
+BackupPosition find_backup_position(const VolumeState& volume, uint64_t schedule,
+                                    uint32_t repository);
 
 namespace commands {
 Result<proto::Empty> record_backup(ShardState& state, const proto::RecordBackupRequest& request);

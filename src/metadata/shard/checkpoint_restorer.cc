@@ -148,7 +148,7 @@ SnapshotState parse_snapshot(const records::VolumeRecord::Snapshot& snapshot) {
           .created_at_ms = snapshot.created_at_ms(),
           .attachment = AttachmentId(snapshot.attachment()),
           .schedule = snapshot.schedule(),
-          .has_backup = snapshot.has_backup(),
+          .backup_repository = snapshot.backup_repository(),
           .request_index = snapshot.request_index(),
           .attach_index = snapshot.attach_index(),
           .origin = from_proto(snapshot.origin())};

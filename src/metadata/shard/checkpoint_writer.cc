@@ -122,7 +122,7 @@ void write_snapshot(const SnapshotState& snapshot,
   element.set_created_at_ms(snapshot.created_at_ms);
   element.set_attachment(snapshot.attachment.value);
   element.set_schedule(snapshot.schedule);
-  element.set_has_backup(snapshot.has_backup);
+  element.set_backup_repository(snapshot.backup_repository);
   if (snapshot.origin != MapReference()) {
     *element.mutable_origin() = to_proto(snapshot.origin);
   }

@@ -52,9 +52,10 @@ void select_snapshots(const ShardState& state, VolumeId id, const VolumeState& v
     return;
   }
   const auto& expired = request.expired();
-  const BackupPosition backups = expired.awaits_backups()
-                                     ? find_backup_position(volume, expired.run().schedule())
-                                     : BackupPosition();
+  const BackupPosition backups =
+      expired.backup_repository() != 0
+          ? find_backup_position(volume, expired.run().schedule(), expired.backup_repository())
+          : BackupPosition();
   uint32_t newer_count = 0;
   for (const SnapshotState& snapshot : std::views::reverse(volume.snapshots)) {
     if (request.has_expired()

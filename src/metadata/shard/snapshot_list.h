@@ -16,9 +16,9 @@ struct SnapshotState {
   Version version;
   uint64_t size_bytes = 0;
   int64_t created_at_ms = 0;
-  AttachmentId attachment;  // 0 if detached.
-  uint64_t schedule = 0;    // The schedule that took it, if any.
-  bool has_backup = false;  // In the repository of that schedule.
+  AttachmentId attachment;         // 0 if detached.
+  uint64_t schedule = 0;           // The schedule that took it, if any.
+  uint32_t backup_repository = 0;  // The get_repository_tag() of its last backup, or 0.
   // The request indexes of its creation and of its newest attach, or 0. See protocol/request_id.h.
   uint64_t request_index = 0;
   uint64_t attach_index = 0;

@@ -110,6 +110,21 @@ This is **one run** of `bench/main-job --rate 90000,120000,25000,20000,15000,100
 So 25,000 ops/s had a p99 under 10 ms for 8 s. A steady state with cleaning was not measured there. The phase at 90,000 followed the prefill, and
 served less than the next one. The cause was not examined.
 
+## With cleaning
+
+Commit 72802728 alternated with 0.3.0 in runs of `--rate 50000 --warmup 45 --duration 60`, which reach 92% of the raw space.
+
+| Each run | 0.3.0 | 72802728 |
+|---|---|---|
+| Operations a second for each core | 10,017, 10,636, 10,500 | 11,483, 11,647, 11,827 |
+| Write p50, ms | 11.0, 9.6, 9.2 | 9.7, 10.0, 8.3 |
+| Write p99, ms | 33, 74, 17 | 17, 27, 15 |
+| Longest write, ms | 139, 217, 61 | 29, 178, 34 |
+| Read p50, ms | 3.3, 2.7, 2.6 | 3.3, 3.5, 2.9 |
+| Steal time, cores | 0.84, 0.01, 0.01 | 0.02, 0.01, 0.00 |
+
+The gain of 11% is mostly the metadata nodes'. The write p50 is no better, and reads are slower.
+
 ## What stands in the way
 
 | Obstacle | Measurement |

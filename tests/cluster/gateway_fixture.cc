@@ -7,7 +7,11 @@
 
 namespace caldera {
 
-void GatewayFixture::TearDown() { EXPECT_EQ(cluster->get_report().get_violation(), std::nullopt); }
+void GatewayFixture::TearDown() {
+  if (cluster) {
+    EXPECT_EQ(cluster->get_report().get_violation(), std::nullopt);
+  }
+}
 
 void GatewayFixture::start_cluster(simulation::ClusterConfiguration configuration, bool is_shared) {
   configuration.gateway.read_cache_size = read_cache_size;

@@ -8,7 +8,7 @@ from harness.waiting import wait_until
 from test_stored_state import NEWEST_FORMAT_VERSION, run_until_power_loss
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def test_only_metadata_nodes_with_replicas_must_be_up(scratch_directory, release):
     extract_fixture(release, scratch_directory)
     cluster = Cluster(scratch_directory)

@@ -4,16 +4,19 @@ import contextlib
 import random
 import socket
 import struct
+from pathlib import Path
 
+import nbd
 import pytest
 
-from harness.client import Client
+from harness.api import ApiClient
+from harness.client import Client, expect_nbd_error
 from harness.cluster import Cluster
 from harness.metadata_node import run_extra_metadata_node
 from harness.sparse_contents import compute_digest, modify_regions, read_regions
-from harness.stored_state import (FIXTURE_DIRECTORY, REPLACEMENT_NODE, HistoryWriter,
-                                  compute_digests, extract_fixture, load_settings,
-                                  load_version_2_settings)
+from harness.stored_state import (BUCKET_NAME, FIXTURE_DIRECTORY, REPLACEMENT_NODE, REPOSITORY,
+                                  HistoryWriter, compute_digests, extract_fixture, load_settings,
+                                  load_version_2_settings, load_version_4_settings)
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 NEWEST_FORMAT_VERSION = 4
@@ -106,7 +109,7 @@ def test_upgrade_keeps_every_volume_and_snapshot(scratch_directory, release):
 
 
 @pytest.mark.parametrize("is_finalized", [False, True])
-@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0"])
 def test_upgrade_keeps_groups_protection_trash_and_backups(scratch_directory, release,
                                                            is_finalized):
     manifest = extract_fixture(release, scratch_directory)
@@ -124,3 +127,47 @@ def test_upgrade_keeps_groups_protection_trash_and_backups(scratch_directory, re
         assert len(expected) == 4
         assert compute_digests({name: read_regions(cluster.attach(name))
                                 for name in expected}) == expected
+
+
+@pytest.mark.parametrize("is_finalized", [False, True])
+def test_upgrade_keeps_clients_tokens_and_the_repository(scratch_directory, s3_server, monkeypatch,
+                                                         is_finalized):
+    manifest = extract_fixture("0.4.0", scratch_directory)
+    cluster = Cluster(scratch_directory)
+    bucket, object_directory = s3_server.create_bucket(BUCKET_NAME), scratch_directory / BUCKET_NAME
+    for path in filter(Path.is_file, object_directory.rglob("*")):
+        bucket.write_object(str(path.relative_to(object_directory)), path.read_bytes())
+    monkeypatch.setenv("CALDERA_S3_CONFIG",
+                       str(bucket.write_config(encryption_key=manifest["encryption_key"])))
+
+    with run_until_power_loss(cluster):
+        if is_finalized:
+            cluster.run("cluster", "finalize-upgrade", "--yes")
+        assert load_version_4_settings(cluster) == manifest["version_4_settings"]
+        for prefix, secret in manifest["token_secrets"].items():
+            api = ApiClient(cluster, node_name="metadata-2")
+            api.token = secret
+            assert [volume["name"] for volume in api.call("GET", "/v1/volumes")["items"]] == [
+                f"{prefix}-moved"]
+        for name, uris in manifest["client_uris"].items():
+            with pytest.raises(nbd.Error):
+                Client(uris["revoked"])
+            for state in ("fenced", "read_only"):
+                with expect_nbd_error("EPERM"):
+                    Client(uris[state]).write(0, b"refused")
+            contents = bytearray(read_regions(uris["read_only"]))
+            assert compute_digest(contents) == manifest["digests"][name]
+            modify_regions(Client(uris["owner"]), contents, random.Random(name), 10)
+            assert read_regions(uris["read_only"]) == contents
+
+        cluster.run("snapshot", "create", "old-moved@later")
+        cluster.run("backup", "create", "old-moved@later", REPOSITORY)
+        backups = {backup["snapshot"]: backup
+                   for backup in cluster.run_json("backup", "verify", REPOSITORY)}
+        assert backups["old-moved@later"]["incremental"]
+        expected = manifest["repository_digests"] | {
+            "old-moved@later": compute_digest(read_regions(cluster.attach("old-moved@later")))}
+        assert backups.keys() == expected.keys()
+        for index, (name, digest) in enumerate(expected.items()):
+            cluster.run("backup", "restore", f"{REPOSITORY}/{name}", f"restored-{index}")
+            assert compute_digest(read_regions(cluster.attach(f"restored-{index}"))) == digest

@@ -146,8 +146,8 @@ class S3Server:
             self.kill_daemon(program)
         self.reservation.close()
 
-    def create_bucket(self) -> "Bucket":
-        bucket = Bucket(self, f"bucket-{secrets.token_hex(4)}")
+    def create_bucket(self, name: str | None = None) -> "Bucket":
+        bucket = Bucket(self, name or f"bucket-{secrets.token_hex(4)}")
         self.client.create_bucket(Bucket=bucket.name)
         return bucket
 

@@ -20,11 +20,12 @@ from harness.api import ApiClient
 from harness.client import Client
 from harness.cluster import BINARY, MIB, REPOSITORY_DIRECTORY, Cluster, run_caldera
 from harness.metadata_node import run_extra_metadata_node
+from harness.s3_server import Bucket, run_s3_server
 from harness.sparse_contents import CONTENTS_SIZE, VOLUME_SIZE, compute_digest, modify_regions
 from harness.waiting import wait_until
 
 FIXTURE_DIRECTORY = REPOSITORY_DIRECTORY / "tests/integration/stored_state"
-MAX_ARCHIVE_BYTES = 2_000_000
+MAX_ARCHIVE_BYTES = 3_000_000
 RESERVATION_PORT = 7399  # See src/cli/dev/loopback.cc.
 
 CLUSTER_OPTIONS = {"storage_nodes": 13, "metadata_nodes": 3, "shards": 2, "gateways": 1,
@@ -32,6 +33,8 @@ CLUSTER_OPTIONS = {"storage_nodes": 13, "metadata_nodes": 3, "shards": 2, "gatew
 REPLACEMENT_NODE = "replacement"  # Has taken over the replicas of metadata-0.
 # More than the log between two checkpoints of a metadata node.
 LOG_FILL_SIZE = "65M"
+BUCKET_NAME = "stored-state"  # Its objects are stored in the directory of that name.
+REPOSITORY = f"s3://{BUCKET_NAME}/site"
 
 
 class HistoryWriter:
@@ -42,6 +45,9 @@ class HistoryWriter:
         self.contents: dict[str, bytearray] = {}
         self.trash_contents: dict[str, bytearray] = {}
         self.backup_contents: dict[str, bytearray] = {}
+        self.repository_contents: dict[str, bytearray] = {}
+        self.client_uris: dict[str, dict[str, str]] = {}  # By volume, and by the client's state.
+        self.token_secrets: dict[str, str] = {}
         self.random = random.Random(1)
 
     def create_volume(self, name: str) -> None:
@@ -124,6 +130,7 @@ def write_generation(writer: HistoryWriter, prefix: str) -> None:
     cluster.run("schedule", "set", prefix, "--keep", 3, "--every", "1w", "--prefix", "unused-")
     write_version_2_state(writer, prefix)
     write_version_3_state(writer, prefix)
+    write_version_4_state(writer, prefix)
 
 
 def write_version_2_state(writer: HistoryWriter, prefix: str) -> None:
@@ -153,12 +160,68 @@ def write_version_3_state(writer: HistoryWriter, prefix: str) -> None:
     writer.create_volume(name)
     with tempfile.TemporaryDirectory() as directory:
         environment = os.environ | {"CALDERA_RELAY_DIRECTORY": directory}
-        subprocess.run([BINARY, "relay", "add", "--format=qemu"], env=environment, check=True,
-                       input=writer.cluster.attach(name, "--shared"), text=True)
-        [path] = [path for path in Path(directory).iterdir() if path.suffix == ".sock"]
+        settings = subprocess.check_output(
+            [BINARY, "relay", "add", "--format=qemu"], env=environment, text=True,
+            input=writer.cluster.attach(name, "--shared"))
+        path = Path(settings.partition("server.path=")[2].partition(",")[0])
         modify_regions(Client(f"nbd+unix:///?socket={path}"), writer.contents[name], writer.random,
                        20)
         run_caldera("relay", "remove", path.stem, "--force", env=environment)
+
+
+def write_version_4_state(writer: HistoryWriter, prefix: str) -> None:
+    """Leaves a token, and a volume with labels and clients that has moved to the other shard."""
+    cluster, name = writer.cluster, f"{prefix}-moved"
+    writer.token_secrets[prefix] = cluster.run(
+        "token", "create", prefix, "--prefix", name, "--lifetime", "3650d").stdout.strip()
+    writer.create_volume(name)
+    cluster.run("volume", "label", name, f"generation={prefix}")
+    writer.modify_volume(name, 20)
+    writer.create_snapshot(f"{name}@first")
+    cluster.run("volume", "detach", name, "--force")
+    uris = {state: cluster.attach(name) for state in ("fenced", "owner", "revoked")}
+    uris["read_only"] = cluster.attach(name, "--read-only")
+    previous_owner = Client(uris["fenced"])
+    modify_regions(previous_owner, writer.contents[name], writer.random, 10)
+    cluster.run("volume", "handover", name, "--client", 1)
+    cluster.run("volume", "detach", name, "--client", 2)
+    shard = cluster.run_json("volume", "info", name)["shard"]
+    cluster.run("volume", "move", name, "--shard", 1 if shard == 2 else 2)
+    modify_regions(Client(uris["owner"]), writer.contents[name], writer.random, 10)
+    writer.client_uris[name] = uris
+
+
+def write_repository(writer: HistoryWriter, bucket: Bucket) -> None:
+    """Leaves the backups of a schedule and of commands, and copies the bucket's objects."""
+    cluster = writer.cluster
+    cluster.kill_nodes("worker-0")
+    config_path = cluster.directory / "config/worker-0.toml"
+    config = config_path.read_text()
+    cluster.set_config_value("worker-0", "s3_config", str(bucket.config_path))
+    cluster.start_nodes("worker-0")
+    config_path.write_text(config)
+    cluster.run("schedule", "set", "offsite", "--keep", 2, "--every", "1s", "--prefix",
+                "new-clone-of-clone", "--repository", REPOSITORY, "--keep-backups", 2)
+    wait_until(lambda: any(state["last_snapshot"] for state in
+                           cluster.run_json("backup", "status")), "the first backup")
+    cluster.run("schedule", "set", "offsite", "--every", "52w")
+    wait_until(lambda: not any(state["pending_count"] or state["running"] for state in
+                               cluster.run_json("backup", "status")), "the last backup")
+    cluster.run("schedule", "set", "offsite", "--prefix", "unused-")
+    for snapshot in cluster.run_json("snapshot", "list", "new-clone-of-clone"):
+        writer.contents[f"new-clone-of-clone@{snapshot['name']}"] = (
+            writer.contents["new-clone-of-clone"].copy())
+    options = ["--s3-config", bucket.config_path]
+    for snapshot in ("new-volume@first", "new-volume@third", "old-moved@first"):
+        cluster.run("backup", "create", snapshot, REPOSITORY, *options)
+    for backup in cluster.run_json("backup", "list", REPOSITORY, *options):
+        name = backup["snapshot"]
+        writer.repository_contents[name] = (
+            writer.contents.get(name) or writer.contents[name.partition("@")[0]])
+    for key in bucket.list_objects():
+        path = cluster.directory / BUCKET_NAME / key
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(bucket.read_object(key))
 
 
 def take_scheduled_snapshot(writer: HistoryWriter, volume: str) -> None:
@@ -173,7 +236,7 @@ def take_scheduled_snapshot(writer: HistoryWriter, volume: str) -> None:
         writer.contents[f"{volume}@{snapshot['name']}"] = writer.contents[volume].copy()
 
 
-def write_history(writer: HistoryWriter) -> None:
+def write_history(writer: HistoryWriter, bucket: Bucket) -> None:
     """Leaves each kind of state both in the metadata checkpoint and in the log after it."""
     cluster = writer.cluster
     write_generation(writer, "old")
@@ -188,6 +251,7 @@ def write_history(writer: HistoryWriter) -> None:
     writer.create_backup("new-volume@first", "full.backup")
     writer.create_backup("new-volume@third", "increment.backup",
                          "--base", cluster.directory / "full.backup")
+    write_repository(writer, bucket)
     for name in ("old-clone", "new-flattened"):  # These writes are only in journal segments.
         writer.modify_volume(name, 20)
 
@@ -207,15 +271,33 @@ def load_version_2_settings(cluster: Cluster) -> dict[str, Any]:
                           if volume["protected"]]}
 
 
+def load_version_4_settings(cluster: Cluster) -> dict[str, Any]:
+    client_keys = ("client", "is_read_only", "is_owner", "is_fenced")
+    volumes = {name: cluster.run_json("volume", "info", name)
+               for name in ("old-moved", "new-moved")}
+    return {"tokens": cluster.run_json("token", "list"),
+            "repositories": {schedule["name"]: schedule["repository"]
+                             for schedule in cluster.run_json("schedule", "list")},
+            "volumes": {name: {"id": info["id"], "labels": info["labels"],
+                               "clients": [{key: client[key] for key in client_keys}
+                                           for client in info["clients"]]}
+                        for name, info in volumes.items()}}
+
+
 def compute_digests(contents: dict[str, bytearray]) -> dict[str, str]:
     return {name: compute_digest(data) for name, data in contents.items()}
 
 
-def make_manifest(writer: HistoryWriter) -> dict[str, Any]:
+def make_manifest(writer: HistoryWriter, bucket: Bucket) -> dict[str, Any]:
     attached_names = ("old-clone", "new-flattened", "new-volume@third")
     return {"uris": {name: writer.cluster.attach(name) for name in attached_names},
             "settings": load_settings(writer.cluster),
             "version_2_settings": load_version_2_settings(writer.cluster),
+            "version_4_settings": load_version_4_settings(writer.cluster),
+            "client_uris": writer.client_uris,
+            "token_secrets": writer.token_secrets,
+            "encryption_key": bucket.encryption_key,
+            "repository_digests": compute_digests(writer.repository_contents),
             "digests": compute_digests(writer.contents),
             "trash_digests": compute_digests(writer.trash_contents),
             "backup_digests": compute_digests(writer.backup_contents)}
@@ -250,7 +332,9 @@ def extract_fixture(release: str, directory: Path) -> dict[str, Any]:
     subprocess.run(["tar", "--extract", "--no-same-owner", "--directory", directory,
                     "--file", FIXTURE_DIRECTORY / release / "cluster.tar.xz"], check=True)
     names = [path.stem for path in directory.glob("config/*.toml")]
-    run_caldera("credentials", "create", "client", *names, "--dir", directory / "credentials")
+    api_config = tomllib.loads((directory / "config/metadata-2.toml").read_text())
+    run_caldera("credentials", "create", "client", *names, "--dir", directory / "credentials",
+                "--hosts", api_config["source_host"])
     return json.loads((FIXTURE_DIRECTORY / release / "manifest.json").read_text())
 
 
@@ -262,9 +346,11 @@ def generate_fixture() -> None:
         writer = HistoryWriter(cluster)
         try:
             cluster.start_all(**CLUSTER_OPTIONS)
-            with run_extra_metadata_node(cluster, REPLACEMENT_NODE, 0) as replacement:
-                write_history(writer)
-                manifest = make_manifest(writer)
+            with (run_extra_metadata_node(cluster, REPLACEMENT_NODE, 0) as replacement,
+                  run_s3_server() as s3_server):
+                bucket = s3_server.create_bucket(BUCKET_NAME)
+                write_history(writer, bucket)
+                manifest = make_manifest(writer, bucket)
                 # A graceful stop would destage the tails.
                 cluster.kill_nodes(*reversed(cluster.get_node_names()))
                 replacement.kill()

@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(caldera VERSION 0.4.0 LANGUAGES CXX)
+project(caldera VERSION 0.5.0 LANGUAGES CXX)
 
 if(NOT CMAKE_CXX_COMPILER_ID STREQUAL "Clang" OR CMAKE_CXX_COMPILER_VERSION VERSION_LESS 19)
   message(FATAL_ERROR "Caldera requires clang 19 or later: g++ 12 miscompiles coroutines. "

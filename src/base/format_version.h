@@ -14,7 +14,8 @@ inline constexpr FormatVersion kFormatVersion1 = 1;  // Release 0.1.0.
 inline constexpr FormatVersion kFormatVersion2 = 2;  // Release 0.2.0.
 inline constexpr FormatVersion kFormatVersion3 = 3;  // Release 0.3.0.
 inline constexpr FormatVersion kFormatVersion4 = 4;  // Release 0.4.0.
-inline constexpr FormatVersion kNewestFormatVersion = kFormatVersion4;
+inline constexpr FormatVersion kFormatVersion5 = 5;  // Release 0.5.0.
+inline constexpr FormatVersion kNewestFormatVersion = kFormatVersion5;
 
 // The release of this executable, for example "0.2.0".
 std::string_view get_release_version();

@@ -19,7 +19,7 @@ from harness.stored_state import (BUCKET_NAME, FIXTURE_DIRECTORY, REPLACEMENT_NO
                                   load_version_2_settings, load_version_4_settings)
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
-NEWEST_FORMAT_VERSION = 4
+NEWEST_FORMAT_VERSION = 5
 
 
 @contextlib.contextmanager

@@ -200,7 +200,7 @@ Scenario draw_scenario(uint64_t seed) {
   scenario.audits_status_under_faults = random.draw_bool(0.4);
   if (random.draw_bool(0.2)) {
     scenario.cluster.metadata.cluster.initial_format_version =
-        draw_one_of(random, {kFormatVersion1, kFormatVersion2, kFormatVersion3});
+        draw_one_of(random, {kFormatVersion1, kFormatVersion2, kFormatVersion3, kFormatVersion4});
     scenario.faults.weights["finalize_upgrade"] = draw_one_of(random, {0, 2, 8});
   }
   if (random.draw_bool(0.25)) {

@@ -31,6 +31,9 @@ struct TaskResult<void> {
 //
 // A reference parameter must outlive the Task, which holds when the call is awaited in the same
 // expression. Spawned coroutines take values. A lambda with captures must not be a coroutine.
+//
+// An exception propagates to the awaiting coroutine. One that leaves a spawned Task ends the
+// process.
 template <typename T = void>
 class [[nodiscard]] Task {
  public:
@@ -42,11 +45,12 @@ class [[nodiscard]] Task {
     };
 
     std::coroutine_handle<> continuation;
+    std::exception_ptr exception;
 
     Task get_return_object() { return Task(std::coroutine_handle<Promise>::from_promise(*this)); }
     std::suspend_always initial_suspend() noexcept { return {}; }
     FinalAwaiter final_suspend() noexcept { return {}; }
-    void unhandled_exception() { std::terminate(); }
+    void unhandled_exception() { exception = std::current_exception(); }
   };
   using promise_type = Promise;
 
@@ -66,7 +70,12 @@ class [[nodiscard]] Task {
     handle_.promise().continuation = continuation;
     return handle_;
   }
-  T await_resume() { return handle_.promise().take_value(); }
+  T await_resume() {
+    if (handle_.promise().exception) [[unlikely]] {
+      std::rethrow_exception(handle_.promise().exception);
+    }
+    return handle_.promise().take_value();
+  }
 
  private:
   explicit Task(std::coroutine_handle<Promise> handle) : handle_(handle) {}

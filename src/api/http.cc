@@ -1,5 +1,6 @@
 #include "api/http.h"
 
+#include <algorithm>
 #include <boost/algorithm/string/split.hpp>
 
 #include "api/json_text.h"
@@ -14,7 +15,8 @@ std::vector<std::string> split_text(std::string_view text, char separator) {
   return boost::split(parts, text, std::bind_front(std::equal_to(), separator));
 }
 
-Status add_query_parameter(std::string_view text, RequestTarget& target) {
+Status add_query_parameter(std::string text, RequestTarget& target) {
+  std::ranges::replace(text, '+', ' ');  // As in application/x-www-form-urlencoded.
   const size_t separator = text.find('=');
   if (separator == std::string_view::npos) {
     return make_error(ErrorCode::kInvalidArgument, "query parameter {:?} has no value", text);

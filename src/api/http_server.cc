@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "base/counters.h"
+#include "base/log.h"
 #include "runtime/acceptor.h"
 #include "runtime/task_scope.h"
 
@@ -39,6 +40,19 @@ std::string format_header(const HttpResponse& response, bool keeps_alive) {
   return (std::ostringstream() << header).str();
 }
 
+// The server shares its process with a metadata node, which a handler's exception must not end.
+Task<HttpResponse> call_handler(const HttpHandler& handler, const HttpRequest& request) {
+  try {
+    co_return co_await handler(request);
+  } catch (const std::exception& exception) {
+    log_error("api_handler_failed", {{"method", request.method},
+                                     {"target", request.target},
+                                     {"error", std::string(exception.what())}});
+  }
+  co_return make_error_response(HttpStatus::kInternalError, "internal",
+                                "the handler failed: see api_handler_failed in the server's log");
+}
+
 class Connection {
  public:
   Connection(Stream& stream, const HttpLimits& limits) : stream_(stream), limits_(limits) {}
@@ -68,9 +82,9 @@ class Connection {
                               .peer = stream_.get_peer_name()};
     std::optional<HttpResponse> response;
     if (message.method() == http::verb::get) {
-      response = co_await run_until_closed(handler(request));
+      response = co_await run_until_closed(call_handler(handler, request));
     } else {
-      response = co_await handler(request);
+      response = co_await call_handler(handler, request);
     }
     if (!response) {
       co_return false;

@@ -182,7 +182,7 @@ Task<HttpResponse> Service::dispatch_audited_request(const HttpRequest& request,
                       {"idempotency_key", management::to_json_or_null(request.idempotency_key)},
                       {"body", request.body}});
       !status) {
-    co_return make_error_response(status.error());
+    co_return make_error_response(HttpStatus::kInternalError, "internal", status.error().message);
   }
   HttpResponse response = co_await dispatch_request(request, grant);
   std::ignore = append_record("response", {{"status", std::to_underlying(response.status)}});

@@ -14,7 +14,15 @@ using testing::StartsWith;
 
 constexpr HttpLimits kLimits{.max_connection_count = 2};
 
+Task<> throw_after_delay() {
+  co_await sleep_for(1ms);
+  throw std::out_of_range("missing key");
+}
+
 Task<HttpResponse> echo_request(const HttpRequest& request) {
+  if (request.target == "/throw") {
+    co_await throw_after_delay();
+  }
   co_return HttpResponse{.content_type = "text/plain",
                          .body = fmt::format("[{} {}]", request.target, request.body)};
 }
@@ -57,6 +65,15 @@ class HttpServerTest : public testing::Test {
   Process& server = simulator.add_process("server");
   Process& client = simulator.add_process("client");
 };
+
+TEST_F(HttpServerTest, ExceptionOfAHandlerFailsOnlyItsRequest) {
+  constexpr std::string_view kRequests =
+      "GET /throw HTTP/1.1\r\n\r\n"
+      "POST /throw HTTP/1.1\r\n\r\n"
+      "GET /next HTTP/1.1\r\nConnection: close\r\n\r\n";
+  EXPECT_THAT(client.run(exchange_text(open_connection(), kRequests, kRequests.size())),
+              testing::MatchesRegex("HTTP/1.1 500 .*HTTP/1.1 500 .*\\[/next \\]"));
+}
 
 TEST_F(HttpServerTest, AnswersPipelinedRequestsAtAnySplit) {
   constexpr std::string_view kRequests =

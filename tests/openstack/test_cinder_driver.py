@@ -3,10 +3,12 @@
 import concurrent.futures
 import uuid
 from typing import Any
+from unittest import mock
 
 import nbd
 import pytest
 from cinder import exception, objects
+from cinder.volume import volume_utils
 from oslo_utils import strutils
 
 from cinder_service import POOL, CinderService
@@ -34,6 +36,10 @@ def read_text(cinder: CinderService, volume: objects.Volume) -> bytes:
     text = Client(connection["uri_secret"]).read(0, 16)
     cinder.detach_volume(volume, connection)
     return bytes(text).rstrip()
+
+
+def get_service_connector(host: str) -> dict[str, Any]:
+    return volume_utils.brick_get_connector_properties() | {"host": host}
 
 
 def assert_revoked(connection: dict[str, Any]) -> None:
@@ -131,8 +137,10 @@ def test_host_keeps_its_access_until_its_last_detach(cinder: CinderService,
     first, second = (cinder.attach_volume(volume, "compute-0") for _ in range(2))
     cinder.detach_volume(volume, first)
     # A connection of Cinder itself, as for the upload of an attached volume.
-    cinder.manager.initialize_connection(cinder.context, volume, {"host": "compute-0"})
-    cinder.manager.terminate_connection(cinder.context, volume.id, {"host": "compute-0"})
+    connector = get_service_connector("compute-0")
+    connection = cinder.manager.initialize_connection(cinder.context, volume, connector)
+    cinder.manager.terminate_connection(cinder.context, volume.id, connector)
+    assert_revoked(connection["data"])
     Client(second["uri_secret"]).write(0, b"data")
 
     cinder.detach_volume(volume, second)
@@ -147,6 +155,69 @@ def test_forced_detach_revokes_all_hosts(cinder: CinderService) -> None:
     cinder.manager.terminate_connection(cinder.context, volume.id, None, force=True)
     for connection in connections:
         assert_revoked(connection)
+
+
+def test_forced_detach_with_a_connector_revokes_its_host(cinder: CinderService) -> None:
+    """The administrator's connector lacks the keys that Nova and Cinder add to the stored one."""
+    volume = cinder.create_volume()
+    dead, other = (cinder.attach_volume(volume, host) for host in ("compute-0", "compute-1"))
+    owner = Client(dead["uri_secret"])
+    owner.write(0, b"former")
+    cinder.manager.terminate_connection(cinder.context, volume.id, {"host": "compute-0"})
+    assert_revoked(dead)
+    Client(other["uri_secret"]).write(0, b"current")
+
+
+@pytest.mark.parametrize("status", ["downloading", "error_restoring"])
+def test_volume_is_deleted_after_its_copy_was_interrupted(cinder: CinderService, cluster: Cluster,
+                                                          status: str) -> None:
+    volume = cinder.create_volume()
+    connection = cinder.manager.initialize_connection(cinder.context, volume,
+                                                      volume_utils.brick_get_connector_properties())
+    device = Client(connection["data"]["uri_secret"])  # It outlives the service.
+    device.write(0, b"partial image")
+    volume.status = status
+    volume.save()
+    with mock.patch("caldera_openstack.connector.CalderaConnector._remove_device") as remove_device:
+        cinder.manager._do_cleanup(cinder.context, volume)
+    if status == "downloading":
+        remove_device.assert_called_once_with({"name": volume.name})
+        assert_revoked(connection["data"])
+    cinder.delete_volume(volume)
+    assert volume.name not in list_volume_names(cluster)
+
+
+def test_migration_through_an_encryptor_copies_zeros(cinder: CinderService, tmp_path) -> None:
+    """The files stand for dm-crypt devices, whose unwritten ranges decrypt to random bytes."""
+    source, destination = tmp_path / "source", tmp_path / "destination"
+    contents = b"a" * MIB + bytes(2 * MIB) + b"b" * MIB
+    source.write_bytes(contents)
+    destination.write_bytes(b"?" * len(contents))
+    volume = cinder.create_volume()
+    execute = volume_utils.utils.execute
+
+    def execute_on_devices(*arguments: str, **options: Any) -> Any:
+        """dd truncates a file, but not a device."""
+        return execute(*arguments, "conv=notrunc", **options | {"run_as_root": False})
+
+    with (mock.patch.object(cinder.manager, "_attach_volume", side_effect=[
+              {"device": {"path": str(path)}} for path in (destination, source)]),
+          mock.patch.object(cinder.manager, "_detach_volume"),
+          mock.patch.object(volume_utils, "brick_get_connector_properties"),
+          mock.patch.object(volume_utils.utils, "execute", execute_on_devices),
+          mock.patch("cinder.volume.rpcapi.VolumeAPI.get_capabilities",
+                     return_value=cinder.manager.get_capabilities(cinder.context, True))):
+        cinder.manager._copy_volume_data(cinder.context, volume, volume)
+    assert destination.read_bytes() == contents
+
+
+def test_group_of_350_volumes_gets_a_snapshot(cinder: CinderService, cluster: Cluster) -> None:
+    names = [f"volume-{uuid.uuid4()}" for _ in range(350)]
+    cluster.run("volume", "create", *names, "--size", MIB)
+    snapshot_name = f"group-snapshot-{uuid.uuid4()}"
+    cinder.manager.driver._create_snapshots(names, snapshot_name)
+    assert {snapshot["volume"] for snapshot in cluster.run_json("snapshot", "list")
+            if snapshot["name"] == snapshot_name} == set(names)
 
 
 def test_read_only_attachment_cannot_write(cinder: CinderService) -> None:

@@ -53,8 +53,9 @@ class ApiClient:
         if method != "GET":
             headers["Idempotency-Key"] = str(uuid.uuid4())
         with self._call_slots:
-            status, text = self._send_until_answered(method, f"/v1{path}",
-                                                     json.dumps(body) if body else None, headers)
+            status, text = self._send_until_answered(
+                method, f"/v1{path}", json.dumps(body, separators=(",", ":")) if body else None,
+                headers)
         result = json.loads(text) if text else None
         if status >= HTTPStatus.BAD_REQUEST:
             raise ApiError(result["error"]["code"], result["error"]["message"])
@@ -64,11 +65,16 @@ class ApiClient:
                              headers: dict[str, str]) -> tuple[int, bytes]:
         deadline = time.monotonic() + self._timeout_seconds
         delay_seconds = MIN_RETRY_DELAY_SECONDS
+        failed_indexes: set[int] = set()  # These servers have answered with an internal error.
         while True:
             index = self._server_index
             try:
                 status, text = self._send_request(index, method, target, body, headers)
-                if status != HTTPStatus.SERVICE_UNAVAILABLE:
+                if status == HTTPStatus.INTERNAL_SERVER_ERROR:
+                    failed_indexes.add(index)
+                    if len(failed_indexes) == len(self._servers):
+                        return status, text
+                elif status != HTTPStatus.SERVICE_UNAVAILABLE:
                     return status, text
                 failure = text.decode(errors="replace")
             except (OSError, http.client.HTTPException) as error:

@@ -1,7 +1,7 @@
 """Cinder's volume driver. It keeps no state: every name in Caldera follows from a Cinder ID."""
 
 import contextlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -13,7 +13,7 @@ from oslo_config import cfg
 from oslo_utils import units
 
 from caldera_openstack.api_client import ApiClient, ApiError
-from caldera_openstack.connector import PROTOCOL, Properties, register_connector
+from caldera_openstack.connector import PROTOCOL, SERVICE_KEY, Properties, register_connector
 from caldera_openstack.sparse_copy import copy_raw_image
 
 OPTIONS = [
@@ -33,6 +33,7 @@ USABLE_CAPACITY_FRACTION = 8 / 11
 NO_LIMITS = {"iops": 0, "bytes_per_second": 0, "burst_seconds": 1}
 LIMITS_BY_QOS_KEY = {"total_iops_sec": "iops", "total_bytes_sec": "bytes_per_second",
                      "burst_seconds": "burst_seconds"}
+SERVICE_HOST_SUFFIX = "/cinder"
 
 # The changes to a group or a group snapshot, and to its members. None is a success.
 GroupUpdate = tuple[Properties | None, list[Properties] | None]
@@ -74,12 +75,15 @@ def load_limits(volume_type_id: str | None) -> dict[str, int]:
     return limits
 
 
-def has_other_attachment(volume: objects.Volume, connector: Properties) -> bool:
-    """Whether the host of `connector` has an attachment besides the one that is being deleted.
-    Cinder's own connections, such as those of an image upload, have no attachment."""
-    connectors = [attachment.connector for attachment in volume.volume_attachment
-                  if attachment.connector and attachment.connector.get("host") == connector["host"]]
-    return len(connectors) > (1 if connector in connectors else 0)
+def get_client_host(connector: Properties) -> str:
+    """Keeps the clients of Cinder's own connections apart from those of an instance on its host."""
+    return str(connector["host"]) + (SERVICE_HOST_SUFFIX if connector.get(SERVICE_KEY) else "")
+
+
+def count_attachments(volume: objects.Volume, client_host: str) -> int:
+    return sum(1 for attachment in volume.volume_attachment
+               if attachment.connector and attachment.connector.get("host")
+               and get_client_host(attachment.connector) == client_host)
 
 
 class CalderaDriver(driver.CloneableImageVD, driver.BaseVD):
@@ -134,7 +138,8 @@ class CalderaDriver(driver.CloneableImageVD, driver.BaseVD):
             "total_volumes": status["volume_count"],
             "thin_provisioning_support": True,
             "thick_provisioning_support": False,
-            "sparse_copy_volume": True,
+            # Cinder would also skip zeros above dm-crypt, where a hole decrypts to random bytes.
+            "sparse_copy_volume": False,
             "QoS_support": True,
             "online_extend_support": True,
             "consistent_group_snapshot_enabled": True,
@@ -173,6 +178,13 @@ class CalderaDriver(driver.CloneableImageVD, driver.BaseVD):
             finally:
                 self._detach_volume(context, attachment, volume, connector, force=True)
 
+    def clear_download(self, context: Any, volume: objects.Volume) -> None:
+        """The device of an image copy outlives a cinder-volume that has died."""
+        connector = volume_utils.brick_get_connector_properties()
+        self.terminate_connection(volume, connector)
+        volume_utils.brick_get_connector(PROTOCOL).disconnect_volume(
+            {"name": volume.name}, None, force=True, ignore_errors=True)
+
     def _create_clone(self, volume: objects.Volume, source_path: str) -> None:
         limits = load_limits(volume.volume_type_id)
         self._call_api("POST", f"{source_path}/clone", name=volume.name,
@@ -206,7 +218,9 @@ class CalderaDriver(driver.CloneableImageVD, driver.BaseVD):
             raise
 
     def _revoke_idle_clients(self, volume: objects.Volume) -> None:
-        """A service that fails during a connection leaves a client. This refuses a writer."""
+        """A service that fails during a connection leaves a client. Cinder deletes or reverts no
+        volume that it copies, so this revokes its own clients, and refuses any other writer."""
+        self._revoke_clients(volume, lambda host: host.endswith(SERVICE_HOST_SUFFIX))
         self._call_api("POST", f"/volumes/{volume.name}/detach")
 
     def retype(self, context: Any, volume: objects.Volume, new_type: Any, diff: Properties,
@@ -247,7 +261,8 @@ class CalderaDriver(driver.CloneableImageVD, driver.BaseVD):
         self.validate_connector(connector)
         self._apply_volume_type(volume, volume.volume_type_id)
         attachment = self._call_api("POST", f"/volumes/{volume.name}/attach",
-                                    host=connector["host"], read_only=connector.get("mode") == "ro",
+                                    host=get_client_host(connector),
+                                    read_only=connector.get("mode") == "ro",
                                     gateway=self.configuration.caldera_gateway)
         return {"driver_volume_type": PROTOCOL,
                 "data": {"name": volume.name, "volume_id": volume.id, "discard": True,
@@ -258,20 +273,24 @@ class CalderaDriver(driver.CloneableImageVD, driver.BaseVD):
                              **kwargs: Any) -> bool:
         """Revokes the clients of the connector's host, reachable or not, or of all hosts. Returns
         whether the host keeps them for another attachment."""
-        if connector and has_other_attachment(volume, connector):
-            return True
-        path = f"/volumes/{volume.name}"
         with ignore_api_error("not_found"):
             if not connector:
-                self._call_api("POST", f"{path}/detach", force=True)
+                self._call_api("POST", f"/volumes/{volume.name}/detach", force=True)
                 return False
-            info = self._call_api("GET", path)
-            for client in info["clients"]:
-                if client["host"] == connector["host"]:
-                    with ignore_api_error("not_found"):
-                        self._call_api("POST", f"{path}/detach", client=client["client"],
-                                       attachment_id=info["attachment_id"], force=True)
+            client_host = get_client_host(connector)
+            if count_attachments(volume, client_host) > 1:  # One of them is being deleted.
+                return True
+            self._revoke_clients(volume, lambda host: host == client_host)
         return False
+
+    def _revoke_clients(self, volume: objects.Volume, matches_host: Callable[[str], bool]) -> None:
+        path = f"/volumes/{volume.name}"
+        info = self._call_api("GET", path)
+        for client in info["clients"]:
+            if matches_host(client["host"] or ""):
+                with ignore_api_error("not_found"):
+                    self._call_api("POST", f"{path}/detach", client=client["client"],
+                                   attachment_id=info["attachment_id"], force=True)
 
     # Snapshots.
 

@@ -15,13 +15,19 @@ LOG = log.getLogger(__name__)
 
 PROTOCOL = "caldera"
 DEVICE_DIRECTORY = "/dev/caldera"
+# A connector with this key belongs to Cinder itself, as for an image copy, and to no attachment.
+SERVICE_KEY = "caldera_cinder_service"
 
 Properties = dict[str, Any]
 
 
 def register_connector() -> None:
-    """Makes InitiatorConnector.factory() accept PROTOCOL. os-brick has no entry points."""
-    connector.get_connector_mapping()[PROTOCOL.upper()] = f"{__name__}.CalderaConnector"
+    """For Cinder's services. Makes InitiatorConnector.factory() accept PROTOCOL, and adds
+    SERVICE_KEY to this process's connector properties. os-brick has no entry points."""
+    class_name = f"{__name__}.CalderaConnector"
+    connector.get_connector_mapping()[PROTOCOL.upper()] = class_name
+    if class_name not in connector.unix_connector_list:
+        connector.unix_connector_list.append(class_name)
 
 
 class CalderaConnector(base.BaseLinuxConnector):
@@ -35,7 +41,7 @@ class CalderaConnector(base.BaseLinuxConnector):
 
     @staticmethod
     def get_connector_properties(root_helper: str, *args: Any, **kwargs: Any) -> Properties:
-        return {}
+        return {SERVICE_KEY: True}
 
     def get_search_path(self) -> str:
         return DEVICE_DIRECTORY

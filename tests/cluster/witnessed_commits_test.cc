@@ -138,6 +138,20 @@ TEST_F(WitnessedCommitsTest, ACommitThatAllReplicasHaveLostIsReplayed) {
   EXPECT_EQ(read_block(connect(volume_uri), 0), make_block('b'));
 }
 
+TEST_F(WitnessedCommitsTest, AGatewayThatKnowsALostCommitDoesNotPreventItsReplay) {
+  start_cluster();
+  const Images images = write_after_copy();
+  // The gateway's renewals reach the new leader before any witness answers.
+  apply_to_role(NodeRole::kStorage, &Process::lose_power);
+  restart_nodes(NodeRole::kMetadata, images);
+  run_for(5s);
+  apply_to_role(NodeRole::kStorage, &Process::restart);
+  run_for(30s);
+  ASSERT_THAT(get_status().problems, testing::IsEmpty());
+  EXPECT_GT(get_counter("log.commits_replayed_from_witnesses"), 0);
+  EXPECT_EQ(read_block(connect(volume_uri), 0), make_block('b'));
+}
+
 TEST_F(WitnessedCommitsTest, TheSessionOfALostCommitOutlastsALateConfirmation) {
   start_cluster();
   restart_after_power_loss(write_after_copy(), /*starts_storage_nodes=*/false);

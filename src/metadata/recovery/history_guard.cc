@@ -203,6 +203,25 @@ void HistoryGuard::halt_for_lost_commit(const std::string& gateway) {
   tasks_.spawn(commit_change(change));
 }
 
+void HistoryGuard::check_after_replay(std::string gateway, MapId map,
+                                      std::function<bool()> is_lost) {
+  CALDERA_ASSERT(is_replay_pending_);
+  deferred_checks_[{std::move(gateway), map}] = std::move(is_lost);
+}
+
+// Only the barrier tells a rollback from a successor of this leader that has advanced the group.
+Task<> HistoryGuard::run_deferred_checks() {
+  is_replay_pending_ = false;
+  while (!deferred_checks_.empty() && !co_await group_.replica.read_barrier()) {
+    co_await sleep_for(kRetryInterval);
+  }
+  for (const auto& [key, is_lost] : std::exchange(deferred_checks_, {})) {
+    if (is_lost()) {
+      halt_for_lost_commit(key.first);
+    }
+  }
+}
+
 Task<> HistoryGuard::guard_history() {
   const bool lacks_witnesses = group_.requires_witnesses && cluster_.get_view_count() != 0 &&
                                cluster_.get_storage_nodes().size() <= kMaxSilentWitnessCount;
@@ -212,6 +231,7 @@ Task<> HistoryGuard::guard_history() {
   if (!needs_confirmation) {
     advance_state(HistoryStatus::STATE_CURRENT);
   }
+  is_replay_pending_ = needs_confirmation && may_publish_commits();
   std::vector<Address> members = list_members(group_.replica);
   co_await start_timeline(needs_confirmation);
   if (const std::string& gateway = group_.get_history().get_record().witness_gateway();
@@ -220,13 +240,16 @@ Task<> HistoryGuard::guard_history() {
   }
   if (needs_confirmation) {
     co_await wait_for_witnesses();
+    co_await rollback_checks_.join();
+    // The other groups wait only until this state ends, so it includes the gateways' evidence.
+    co_await replay_lost_commits();
+    co_await run_deferred_checks();
     while (group_.awaits_gateways && group_.awaits_gateways()) {
       co_await sleep_for(kRetryInterval);
     }
     co_await rollback_checks_.join();
     advance_state(HistoryStatus::STATE_AWAITING_GROUPS);
     co_await wait_for_other_groups();
-    co_await replay_lost_commits();
   }
   advance_state(HistoryStatus::STATE_CURRENT);
   if (check_current()) {

@@ -57,6 +57,13 @@ class HistoryGuard {
   // Halts the group. A read barrier must have shown that it lacks a commit that `gateway` has seen.
   void halt_for_lost_commit(const std::string& gateway);
 
+  // Whether commits that the history lacks may still be replayed from the witnesses.
+  bool is_replay_pending() const { return is_replay_pending_; }
+
+  // Halts the group if `is_lost`, which tests the last commit to `map` that `gateway` has seen,
+  // still holds after the pending replay.
+  void check_after_replay(std::string gateway, MapId map, std::function<bool()> is_lost);
+
   // Sends the new position to the witnesses soon. May be called while a command is applied.
   void notify_change() { position_changed_.notify_all(); }
 
@@ -142,6 +149,7 @@ class HistoryGuard {
   Task<> query_witness(NodeId node, std::set<NodeId>& confirming_nodes);
   Task<> wait_for_other_groups();
   Task<> replay_lost_commits();
+  Task<> run_deferred_checks();
   Task<> publish_positions();
   Task<> publish_position(NodeId node);
   void publish_awaited_position();
@@ -169,6 +177,8 @@ class HistoryGuard {
   uint64_t awaited_position_ = 0;
   CommitPublication commits_;
   WitnessedCommits lost_commits_;  // The latest ones that a confirmation has found.
+  bool is_replay_pending_ = false;
+  std::map<std::pair<std::string, MapId>, std::function<bool()>> deferred_checks_;  // By gateway.
   const std::shared_ptr<Publication> publication_ = std::make_shared<Publication>();
   Callback publish_callback_{[this] { publish_awaited_position(); }};
   Callback commit_callback_{[this] { publish_commits(); }};

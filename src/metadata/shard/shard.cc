@@ -173,9 +173,14 @@ Task<Result<proto::RenewSessionResponse>> Shard::list_revocations(SessionId id) 
 }
 
 Task<Status> Shard::verify_known_version(proto::KnownVersion known, std::string gateway) {
-  return halt_if_lost(
-      [this, known = std::move(known)] { return lacks_version(get_state(), known); },
-      std::move(gateway));
+  const auto is_lost = [this, known] { return lacks_version(get_state(), known); };
+  // The gateway may know a commit that only the witnesses hold.
+  if (get_leader_term() != 0 && leader_->get_history_guard().is_replay_pending() && is_lost()) {
+    leader_->get_history_guard().check_after_replay(std::move(gateway), MapId(known.map()),
+                                                    is_lost);
+    co_return Status();
+  }
+  co_return co_await halt_if_lost(is_lost, std::move(gateway));
 }
 
 Task<Status> Shard::halt_if_lost(std::function<bool()> is_lost, std::string gateway) {

@@ -7,7 +7,7 @@
 **Cause.** The driver reported `sparse_copy_volume`. Cinder then skips zeros also above dm-crypt, where a hole does not decrypt to zeros.
 
 **Fix.** The driver no longer reports it. The capability belongs to the back end, so it cannot depend on the volume's type.
-The driver's own sparse copy is only for unencrypted images: Cinder calls `copy_image_to_encrypted_volume` for the others.
+The driver's own sparse copy never runs above dm-crypt: Cinder calls `copy_image_to_encrypted_volume` for that.
 
 **Cost.** A migrated volume stores its whole size.
 

@@ -39,13 +39,11 @@ Task<Status> write_fragment_records(StoreState& state, const Table& fragments, w
     CO_ASSIGN_OR_RETURN(blob.emplace_back(),
                         co_await state.pacer.run_transfer(state.pacer.get_cleaning_priority(),
                                                           records.size(), std::move(write)));
+    state.written_checkpoint_bytes += wal::get_total_length(blob.back().allocation->get_extents());
   }
 }
 
-}  // namespace
-
-Task<Status> write_checkpoint(StoreState& state) {
-  const Semaphore::Permit lock = co_await state.checkpoint_lock.acquire();
+Task<Status> write_locked_checkpoint(StoreState& state) {
   wal::Checkpoint checkpoint{.header = encode_identity(state.identity),
                              .replay_position = state.log->start_checkpoint(),
                              .format_version = state.cluster_format_version};
@@ -67,6 +65,15 @@ Task<Status> write_checkpoint(StoreState& state) {
       co_await state.log->commit_checkpoint(std::move(checkpoint), std::move(retained_zones)));
   state.durable_revocations = std::move(revocations);
   co_return Status();
+}
+
+}  // namespace
+
+Task<Status> write_checkpoint(StoreState& state) {
+  const Semaphore::Permit lock = co_await state.checkpoint_lock.acquire();
+  const Status status = co_await write_locked_checkpoint(state);
+  state.written_checkpoint_bytes = 0;
+  co_return status;
 }
 
 }  // namespace caldera::storage

@@ -121,6 +121,14 @@ Status FragmentStore::check_space(proto::SpaceClass space_class, uint64_t size) 
   return {};
 }
 
+Status FragmentStore::append_record(RecordClass record_class, std::string_view record,
+                                    Duration max_delay, ByteSpan bulk_data) {
+  cleaner_.notify_change();  // Also for a refusal, which only a checkpoint can end.
+  RETURN_IF_ERROR(state_->log->append({{to_bytes(record)}}, bulk_data, max_delay,
+                                      state_->get_space_state().get_log_reserve(record_class)));
+  return {};
+}
+
 Task<Status> FragmentStore::put_chunk(FragmentId id, uint32_t seed, proto::SpaceClass space_class,
                                       Buffer rows) {
   if (rows.empty() || rows.size() % kRowSize != 0 || !proto::SpaceClass_IsValid(space_class)) {
@@ -170,7 +178,7 @@ Task<Status> FragmentStore::store_chunk(FragmentId id, uint32_t seed, proto::Spa
   append_fragment_record(record, id, ChunkFragment{allocation->get_extents(), length, seed});
   const Duration max_delay =
       space_class == proto::SPACE_CLASS_USER ? Duration::zero() : state_->pacer.get_record_delay();
-  CO_RETURN_IF_ERROR(state_->log->append(to_bytes(record), max_delay));
+  CO_RETURN_IF_ERROR(append_record(RecordClass::kIndex, record, max_delay));
   state_->index.insert_chunk(id, {allocation->release_extents(), length, seed});
   observers_.on_created(id);
   co_return Status();
@@ -265,8 +273,8 @@ Task<Status> FragmentStore::erase_fragments(std::vector<FragmentId> fragments) {
     const auto batch = remaining.first(std::min(batch_size, remaining.size()));
     remaining = remaining.subspan(batch.size());
     if (!batch.empty()) {
-      CO_RETURN_IF_ERROR(state_->log->append(to_bytes(encode_delete_record(batch)),
-                                             state_->pacer.get_record_delay()));
+      CO_RETURN_IF_ERROR(append_record(RecordClass::kIndex, encode_delete_record(batch),
+                                       state_->pacer.get_record_delay()));
     }
     std::vector<wal::Extent> extents;
     for (const FragmentId& id : batch) {
@@ -295,10 +303,8 @@ proto::NodeSpace FragmentStore::get_space() const {
 
 Task<Status> FragmentStore::store_history_position(ShardId group, uint64_t position,
                                                    bool is_urgent) {
-  CO_RETURN_IF_ERROR(
-      state_->log->append(to_bytes(encode_history_record(group, position)),
-                          is_urgent ? Duration() : state_->pacer.get_record_delay()));
-  cleaner_.notify_change();
+  CO_RETURN_IF_ERROR(append_record(RecordClass::kStatus, encode_history_record(group, position),
+                                   is_urgent ? Duration() : state_->pacer.get_record_delay()));
   state_->index.raise_history_position(group, position);
   co_return co_await state_->log->wait_until_durable(state_->log->get_end());
 }
@@ -311,9 +317,8 @@ Status FragmentStore::append_witnessed_commits(ShardId group, const WitnessedCom
                       state_->identity.node, commits.entries.size());
   }
   if (get_format_version() >= kFormatVersion4) {
-    const std::string prefix = encode_commits_prefix(group, commits);
-    RETURN_IF_ERROR(state_->log->append({{to_bytes(prefix)}}, commits.entries.get_bytes()));
-    cleaner_.notify_change();
+    RETURN_IF_ERROR(append_record(RecordClass::kStatus, encode_commits_prefix(group, commits),
+                                  Duration::zero(), commits.entries.get_bytes()));
   }
   // The copy does not pin a receive buffer.
   state_->index.merge_witnessed_commits(
@@ -362,8 +367,7 @@ void FragmentStore::store_scrub_progress(const ScrubProgress& progress) {
   }
   if (const std::string record = state_->encode_scrub_progress(); !record.empty()) {
     // After a failure, the next checkpoint stores it.
-    (void)state_->log->append(to_bytes(record), state_->pacer.get_record_delay());
-    cleaner_.notify_change();
+    (void)append_record(RecordClass::kStatus, record, state_->pacer.get_record_delay());
   }
 }
 

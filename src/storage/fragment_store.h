@@ -109,6 +109,8 @@ class FragmentStore {
  private:
   Status validate_extents(std::span<const AppendExtent> extents, ByteSpan data);
   Status check_space(proto::SpaceClass space_class, uint64_t size);
+  Status append_record(RecordClass record_class, std::string_view record, Duration max_delay,
+                       ByteSpan bulk_data = {});
   Task<Status> verify_put(FragmentId id, uint32_t seed, ByteSpan rows) const;
   Task<Status> store_chunk(FragmentId id, uint32_t seed, proto::SpaceClass space_class,
                            Buffer rows);

@@ -103,9 +103,10 @@ Task<> LogCleaner::run_cleaning_loop() {
 
 Task<Status> LogCleaner::clean_log() {
   LogUsage usage = measure_usage();
+  Status relocation_status;
   if (should_relocate(usage)) {
     const uint64_t previous_garbage_bytes = usage.sparse_garbage_bytes;
-    CO_RETURN_IF_ERROR(co_await relocate_zones(choose_zones(std::move(usage))));
+    relocation_status = co_await relocate_zones(choose_zones(std::move(usage)));
     usage = measure_usage();
     has_changes_ |= usage.sparse_garbage_bytes < previous_garbage_bytes;
   }
@@ -115,7 +116,7 @@ Task<Status> LogCleaner::clean_log() {
     kCheckpoints.add();
     has_changes_ = true;
   }
-  co_return Status();
+  co_return relocation_status;
 }
 
 LogCleaner::LogUsage LogCleaner::measure_usage() const {
@@ -257,6 +258,10 @@ Task<Status> LogCleaner::relocate_extents(std::span<const LocatedExtent> extents
     remaining = remaining.subspan(located.extent.length);
   }
   CALDERA_ASSERT(remaining.empty());
+  // Other records may have taken the budget during the read.
+  if (surviving_data.size() > state_.get_space_state().get_relocation_budget()) {
+    co_return Status();
+  }
   const uint64_t used_bytes = state_.index.get_used_bytes();
   CO_RETURN_IF_ERROR(
       state_.log_extents(survivors, to_bytes(surviving_data), state_.pacer.get_record_delay()));

@@ -39,4 +39,11 @@ uint64_t SpaceState::get_relocation_budget() const {
   return subtract_saturating(free_bytes, checkpoint_size + kDeletionReserveZones * zone_size);
 }
 
+uint64_t SpaceState::get_log_reserve(RecordClass record_class) const {
+  const uint64_t deletion_bytes =
+      record_class == RecordClass::kIndex ? 0 : kDeletionReserveZones * zone_size;
+  return subtract_saturating(checkpoint_size, written_checkpoint_bytes) +
+         std::max(manifest_size, deletion_bytes);
+}
+
 }  // namespace caldera::storage

@@ -9,6 +9,7 @@ StoreState::StoreState(std::unique_ptr<wal::Log> opened_log, const StoreOptions&
       pacer(options.background_window_bytes, options.contended_window_bytes) {}
 
 SpaceState StoreState::get_space_state() const {
+  constexpr uint64_t kManifestEntrySize = 64;  // A zone or a part with up to three extents.
   const uint64_t checkpoint_size = get_checkpoint_size(index);
   // Chunks and segments share no part. Each part has padding and a parity page.
   const uint64_t part_count = divide_round_up(checkpoint_size, options.checkpoint_part_size) + 1;
@@ -18,7 +19,10 @@ SpaceState StoreState::get_space_state() const {
           .zone_size = zones.get_zone_size(),
           .open_zone_bytes =
               subtract_saturating(zones.get_end(), log->get_end() + zones.get_zone_size()),
-          .checkpoint_size = checkpoint_size + 2 * part_count * wal::kPageSize};
+          .checkpoint_size = checkpoint_size + 2 * part_count * wal::kPageSize,
+          .manifest_size = kManifestEntrySize * (zones.get_allocations().size() + part_count) +
+                           2 * wal::kPageSize,
+          .written_checkpoint_bytes = written_checkpoint_bytes};
 }
 
 Status StoreState::log_extents(std::span<const AppendExtent> extents, ByteSpan data,

@@ -36,7 +36,8 @@ struct StoreState {
   std::optional<ScrubProgress> scrub_progress;
   IoPacer pacer;
   Semaphore checkpoint_lock{1};
-  std::string append_prefix;  // Reused by log_extents().
+  uint64_t written_checkpoint_bytes = 0;  // By the holder of `checkpoint_lock`.
+  std::string append_prefix;              // Reused by log_extents().
 };
 
 }  // namespace caldera::storage

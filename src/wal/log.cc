@@ -23,7 +23,7 @@ Log::Log(Disk& disk, Random& random, const LogOptions& options, Superblock super
 }
 
 Result<LogPosition> Log::append(std::span<const ByteSpan> parts, ByteSpan bulk_data,
-                                Duration max_delay) {
+                                Duration max_delay, uint64_t reserved_bytes) {
   RETURN_IF_ERROR(status_);
   if (!is_writable_) {
     return make_error(ErrorCode::kConflict, "log needs a replay, or a checkpoint after damage");
@@ -37,7 +37,7 @@ Result<LogPosition> Log::append(std::span<const ByteSpan> parts, ByteSpan bulk_d
   // Stays a zone ahead, so that zones are normally announced long before a batch needs them.
   while (zones_.get_end() <
          end_ + size + get_summary_size_with(parts) + zones_.get_zone_size() + 2 * kPageSize) {
-    RETURN_IF_ERROR(add_zone());
+    RETURN_IF_ERROR(add_zone(reserved_bytes));
     request_write(deadline);
   }
   const LogPosition position = add_record(RecordType::kPayload, parts, bulk_data);
@@ -45,7 +45,12 @@ Result<LogPosition> Log::append(std::span<const ByteSpan> parts, ByteSpan bulk_d
   return position;
 }
 
-Status Log::add_zone() {
+Status Log::add_zone(uint64_t reserved_bytes) {
+  if (const uint64_t free_bytes = space_.get_allocator().get_free_bytes();
+      reserved_bytes != 0 && free_bytes < reserved_bytes + zones_.get_zone_size()) {
+    return make_error(ErrorCode::kNoSpace, "log is full: free_bytes={} reserved_bytes={}",
+                      free_bytes, reserved_bytes);
+  }
   ASSIGN_OR_RETURN(SharedAllocation allocation, space_.allocate(zones_.get_zone_size()));
   const uint64_t index = zones_.get_zone_index(zones_.get_end());
   const std::string announcement = encode_zone(index, *allocation).SerializeAsString();

@@ -90,9 +90,10 @@ class Log {
   // batch. The caller bounds get_end() - get_durable_end(). Fails with kNoSpace, or with the error
   // that failed the log.
   //
-  // The record waits up to `max_delay` for another one to start the group commit.
+  // The record waits up to `max_delay` for another one to start the group commit. It takes
+  // no zone that would leave fewer than `reserved_bytes` free.
   Result<LogPosition> append(std::span<const ByteSpan> parts, ByteSpan bulk_data = {},
-                             Duration max_delay = {});
+                             Duration max_delay = {}, uint64_t reserved_bytes = 0);
   Result<LogPosition> append(ByteSpan payload, Duration max_delay = {}) {
     return append(std::span(&payload, 1), {}, max_delay);
   }
@@ -160,7 +161,7 @@ class Log {
   bool has_redundancy() const { return get_format_version() >= kFormatVersion2; }
   Task<Status> load_checkpoint();
   void renew_nonce();
-  Status add_zone();
+  Status add_zone(uint64_t reserved_bytes);
   uint64_t get_summary_size_with(std::span<const ByteSpan> parts) const;
   LogPosition add_record(RecordType type, std::span<const ByteSpan> parts, ByteSpan bulk_data = {});
   void start_batch(uint64_t record_size);

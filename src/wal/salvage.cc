@@ -1,11 +1,21 @@
 #include "wal/salvage.h"
 
+#include <algorithm>
+#include <vector>
+
+#include "base/checksum.h"
+#include "runtime/task_scope.h"
 #include "wal/extent_io.h"
 
 namespace caldera::wal {
 namespace {
 
 constexpr int64_t kProbeDistance = 64 * kKiB;
+
+// An absent device with 1/64 of the disk passes this sample with a probability below 10^-6.
+constexpr uint64_t kSampleCount = 2048;
+constexpr uint64_t kMaxUnreadableSampleCount = 7;
+constexpr uint64_t kConcurrentSampleCount = 64;
 
 // Fails if the read error at `disk_offset` does not show that the sector itself is defective.
 using FaultCheck = Task<Status> (*)(Disk& disk, uint64_t disk_offset);
@@ -34,6 +44,35 @@ Task<Status> check_region_readable(Disk& disk, uint64_t disk_offset) {
     if (co_await is_sector_unreadable(disk, disk_offset + 2 * distance)) {
       co_return make_error(ErrorCode::kIo, "disk has an unreadable region around offset {}",
                            disk_offset);
+    }
+  }
+  co_return Status();
+}
+
+// Returns a sector in the `index`th of `count` equal parts of the disk. The hash keeps the samples
+// from falling into step with a volume's stripes.
+uint64_t get_sample_offset(const Disk& disk, uint64_t index, uint64_t count) {
+  const uint64_t part_size = round_down(disk.get_size() / count, kPageSize);
+  const uint64_t start = round_down(disk.get_size() / count * index, kPageSize);
+  const uint64_t hash = compute_checksum(std::as_bytes(std::span(&index, 1)));
+  return start + hash * disk.get_sector_size() % part_size;
+}
+
+// The absent device of a striped volume leaves readable sectors beside each unreadable one.
+Task<Status> check_sample_readable(Disk& disk) {
+  const uint64_t sample_count = std::min(kSampleCount, disk.get_size() / kPageSize);
+  uint64_t unreadable_count = 0;
+  for (uint64_t first = 0; first < sample_count; first += kConcurrentSampleCount) {
+    std::vector<Task<bool>> reads;
+    for (uint64_t index = first; index < std::min(first + kConcurrentSampleCount, sample_count);
+         ++index) {
+      reads.push_back(is_sector_unreadable(disk, get_sample_offset(disk, index, sample_count)));
+    }
+    unreadable_count += std::ranges::count(co_await wait_for_all(std::move(reads)), true);
+    if (unreadable_count > kMaxUnreadableSampleCount) {
+      co_return make_error(ErrorCode::kIo,
+                           "disk has unreadable regions: over {} of {} sampled sectors fail",
+                           kMaxUnreadableSampleCount, sample_count);
     }
   }
   co_return Status();
@@ -72,7 +111,12 @@ Task<Result<SalvagedData>> bisect_extents(Disk& disk, ExtentList extents, uint64
 
 Task<Result<SalvagedData>> salvage_extents(Disk& disk, ExtentList extents, uint64_t offset,
                                            uint32_t length) {
-  return bisect_extents(disk, std::move(extents), offset, length, check_region_readable);
+  if (Result<Buffer> data = co_await read_extents(disk, extents, offset, length)) {
+    co_return SalvagedData{*std::move(data)};
+  }
+  CO_RETURN_IF_ERROR(co_await check_sample_readable(disk));
+  co_return co_await bisect_extents(disk, std::move(extents), offset, length,
+                                    check_region_readable);
 }
 
 Task<Result<Buffer>> read_readable_sectors(Disk& disk, ExtentList extents, uint64_t offset,

@@ -13,8 +13,9 @@ struct SalvagedData {
 };
 
 // As read_extents(), but continues past unreadable sectors. `offset` and `length` are multiples of
-// the sector size. Fails with kIo if no superblock can be read either, or if the sector is in an
-// unreadable region of over 128 KiB: a device has then failed, and its sectors may well be intact.
+// the sector size. Fails with kIo if no superblock can be read either, if the sector is in an
+// unreadable region of over 128 KiB, or if sectors all over the disk are unreadable: a device has
+// then failed, and its sectors may well be intact.
 Task<Result<SalvagedData>> salvage_extents(Disk& disk, ExtentList extents, uint64_t offset,
                                            uint32_t length);
 

@@ -9,6 +9,7 @@ import nbd
 import pytest
 from cinder import exception, objects
 from cinder.volume import volume_utils
+from oslo_concurrency import processutils
 from oslo_utils import strutils
 
 from cinder_service import POOL, CinderService
@@ -194,7 +195,7 @@ def test_migration_through_an_encryptor_copies_zeros(cinder: CinderService, tmp_
     source.write_bytes(contents)
     destination.write_bytes(b"?" * len(contents))
     volume = cinder.create_volume()
-    execute = volume_utils.utils.execute
+    execute = processutils.execute
 
     def execute_on_devices(*arguments: str, **options: Any) -> Any:
         """dd truncates a file, but not a device."""
@@ -204,7 +205,7 @@ def test_migration_through_an_encryptor_copies_zeros(cinder: CinderService, tmp_
               {"device": {"path": str(path)}} for path in (destination, source)]),
           mock.patch.object(cinder.manager, "_detach_volume"),
           mock.patch.object(volume_utils, "brick_get_connector_properties"),
-          mock.patch.object(volume_utils.utils, "execute", execute_on_devices),
+          mock.patch.object(processutils, "execute", execute_on_devices),
           mock.patch("cinder.volume.rpcapi.VolumeAPI.get_capabilities",
                      return_value=cinder.manager.get_capabilities(cinder.context, True))):
         cinder.manager._copy_volume_data(cinder.context, volume, volume)

@@ -35,7 +35,7 @@ void SimulatedDisk::start_read(uint64_t offset, BufferChain buffers, DiskComplet
   const size_t length = get_total_size(buffers);
   ++counters_.read_count;
   counters_.read_bytes += length;
-  start_operation(completion, [this, offset, length, buffers = std::move(buffers)]() -> Status {
+  auto read = [this, offset, length, buffers = std::move(buffers)]() -> Status {
     if (are_reads_failing_ || offset > image_.size || length > image_.size - offset ||
         image_.unreadable_sectors.lower_bound(offset) !=
             image_.unreadable_sectors.lower_bound(offset + length)) {
@@ -48,7 +48,8 @@ void SimulatedDisk::start_read(uint64_t offset, BufferChain buffers, DiskComplet
       buffer_offset += buffer.size();
     }
     return {};
-  });
+  };
+  start_operation(completion, std::move(read), read_delay_);
 }
 
 void SimulatedDisk::start_write(PendingWrite write, Durability durability,
@@ -173,10 +174,12 @@ void SimulatedDisk::restore_image(Image image) {
 }
 
 void SimulatedDisk::start_operation(DiskCompletion& completion,
-                                    std::move_only_function<Status()> action) {
+                                    std::move_only_function<Status()> action,
+                                    Duration extra_delay) {
   auto link = std::make_unique<DiskCompletion::Link>();
   link->attach_completion(completion);
-  const Duration latency = random_.draw_duration(options_.min_latency, options_.max_latency);
+  const Duration latency =
+      extra_delay + random_.draw_duration(options_.min_latency, options_.max_latency);
   events_.schedule_at(events_.get_time() + latency, [this, link = std::move(link),
                                                      close_count = close_count_,
                                                      action = std::move(action)]() mutable {

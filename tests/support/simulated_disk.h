@@ -58,6 +58,8 @@ class SimulatedDisk final : public Disk {
   void fail_next_write() { is_failure_pending_ = true; }
   void cancel_write_failure() { is_failure_pending_ = false; }
   void set_reads_failing(bool is_failing) { are_reads_failing_ = is_failing; }
+  // The reads that start from now on take `delay` longer.
+  void set_read_delay(Duration delay) { read_delay_ = delay; }
   void set_latency(Duration minimum, Duration maximum);
   void set_max_size(uint64_t max_size) { options_.max_size = max_size; }
 
@@ -98,7 +100,8 @@ class SimulatedDisk final : public Disk {
   void start_sync(DiskCompletion& completion);
 
   // Runs `action` after a random latency, even if `completion` is destroyed, but not after close().
-  void start_operation(DiskCompletion& completion, std::move_only_function<Status()> action);
+  void start_operation(DiskCompletion& completion, std::move_only_function<Status()> action,
+                       Duration extra_delay = {});
   void copy_content(uint64_t offset, MutableByteSpan output) const;
   Status check_writable();
   void apply_write(const PendingWrite& write, Durability durability);
@@ -118,6 +121,7 @@ class SimulatedDisk final : public Disk {
   bool is_failure_pending_ = false;
   bool has_failed_ = false;
   bool are_reads_failing_ = false;
+  Duration read_delay_{};
   Counters counters_;
 };
 

@@ -99,6 +99,65 @@ TEST_P(TransientFaultTest, DeviceWithAnUnreadableRegionIsRefused) {
   expect_all_fragments_after_restart();
 }
 
+TEST_P(TransientFaultTest, StripedVolumeWithAnAbsentDeviceLosesNothing) {
+  put_chunks(kMiB);
+  for (const uint64_t stripe_size : {4 * kKiB, 16 * kKiB, 64 * kKiB, 128 * kKiB}) {
+    for (const uint64_t device_count : {2, 4, 32}) {
+      for (uint64_t device = 0; device < device_count; ++device) {
+        SCOPED_TRACE(fmt::format("stripe_size={} device={}/{}", stripe_size, device, device_count));
+        for (size_t index = 0; index < 4; ++index) {
+          const FragmentId id = make_fragment_id(contents.size() + 1);
+          const Buffer cell = random.draw_buffer(kCellSize);
+          ASSERT_TRUE(append_data(id, 0, cell));
+          contents[id] = copy_to_string(cell);
+        }
+        process.crash();
+        for (uint64_t offset = 0; offset < kSmallSize; offset += disk.get_sector_size()) {
+          if (offset / stripe_size % device_count == device) {
+            disk.make_sector_unreadable(offset);
+          }
+        }
+        const Status status = try_reopen_store();
+        EXPECT_TRUE(status || has_error(status, ErrorCode::kIo));
+        make_all_sectors_readable();
+        ASSERT_NO_FATAL_FAILURE(expect_all_fragments_after_restart());
+      }
+    }
+  }
+}
+
+TEST_P(TransientFaultTest, RecordsDuringAStalledReadLeaveSpaceForTheCheckpoint) {
+  // Small segments make the checkpoint larger than a zone.
+  for (uint64_t sequence = 10'000; sequence < 11'000; ++sequence) {
+    ASSERT_TRUE(append_data(make_fragment_id(sequence), 0, random.draw_buffer(kCellSize)));
+  }
+  disk.set_read_delay(20s);
+  // The cleaner starts to copy their sparse zones once space is short.
+  uint64_t sequence = 1;
+  while (put_rows(make_fragment_id(sequence), draw_rows(random, 16))) {
+    ++sequence;
+  }
+  simulator.run_for(1s);
+  uint64_t position = 1;
+  while (process.run(store->store_history_position(ShardId(1), position, /*is_urgent=*/true))) {
+    ASSERT_LT(++position, 5000) << "the cleaner does not wait for a read";
+  }
+  for (uint64_t index = 10'000; index < 10'200; ++index) {
+    std::ignore = process.run(store->delete_fragments({make_fragment_id(index)}));
+  }
+  disk.set_read_delay({});
+  simulator.run_for(30s);
+
+  EXPECT_TRUE(process.run(store->store_history_position(ShardId(1), position, /*is_urgent=*/true)));
+  std::vector<FragmentId> fragments;
+  for (uint64_t index = 1; index < 11'000; ++index) {
+    fragments.push_back(make_fragment_id(index));
+  }
+  EXPECT_TRUE(process.run(store->delete_fragments(fragments)));
+  simulator.run_for(1s);
+  EXPECT_GT(store->get_space().user_available_bytes(), kSmallSize / 2);
+}
+
 TEST_P(TransientFaultTest, CleanerDoesNotCopyTheResultOfAWrongRead) {
   const FragmentId id = make_fragment_id(1);
   const Buffer filler = random.draw_buffer(16 * kKiB);

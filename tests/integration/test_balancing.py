@@ -23,7 +23,7 @@ def get_shards(cluster: Cluster) -> dict[str, int]:
 def test_active_volumes_of_a_gateway_join_the_pinned_one(
         start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(**SMALL_CLUSTER | {"shards": 5})
-    configure_balancer(cluster)
+    configure_balancer(cluster, balance_shards=1)
     names = ["a", "b", "c", "pinned", "idle"]
     cluster.run("volume", "create", *names, "--size", "1M")
     for shard, name in enumerate(names, 1):
@@ -37,6 +37,18 @@ def test_active_volumes_of_a_gateway_join_the_pinned_one(
         wait_until(lambda: get_shards(cluster) == dict.fromkeys(names, 4) | {"idle": 5},
                    "the active volumes are in one shard")
     idle_volume.verify()
+
+
+def test_volumes_stay_in_their_shards_by_default(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(**SMALL_CLUSTER | {"shards": 3})
+    configure_balancer(cluster)
+    shards = {"a": 1, "b": 2, "c": 3}
+    cluster.run("volume", "create", *shards, "--size", "1M")
+    for name, shard in shards.items():
+        cluster.run("volume", "move", name, "--shard", shard, "--no-pin")
+    uris = cluster.run("volume", "attach", *shards).stdout.split()
+    run_bench(uris, "--writes=0.5", "--rate=500", "--duration=12")
+    assert get_shards(cluster) == shards
 
 
 def test_hot_gateway_gives_up_only_a_volume_with_a_relay(

@@ -181,6 +181,9 @@ MetadataConfig read_metadata_config(TomlReader& reader) {
     config.options.cluster.balance_interval =
         reader.get_count("balance_interval_seconds", 0, 3600) * 1s;
   }
+  if (reader.contains("balance_shards")) {
+    config.options.cluster.balances_shards = reader.get_count("balance_shards", 0, 1) == 1;
+  }
   if (reader.contains("hot_iops")) {
     config.options.cluster.hot_iops = reader.get_count("hot_iops", 1, 100'000'000);
   }

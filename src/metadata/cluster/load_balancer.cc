@@ -82,9 +82,11 @@ class LoadBalancer {
       co_await move_between_gateways(moves);
       co_return;
     }
-    const ShardMoves moves =
-        plan_shard_moves(loads, list_active_shards(context_.get_state()), hot_iops);
-    co_await move_between_shards(moves);
+    if (context_.options.balances_shards) {
+      const ShardMoves moves =
+          plan_shard_moves(loads, list_active_shards(context_.get_state()), hot_iops);
+      co_await move_between_shards(moves);
+    }
   }
 
  private:

@@ -15,4 +15,8 @@ Task<Status> start_flattening(Context context, std::vector<std::string> names);
 // Returns once none of the volumes is being flattened.
 Task<Status> wait_until_flattened(Context context, std::vector<std::string> names);
 
+// The same, but it also flattens what a volume inherits through a move between shards, which leaves
+// a running flattening behind with the volume's previous map.
+Task<Status> complete_flattening(Context context, std::vector<std::string> names);
+
 }  // namespace caldera::management

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "blockmap/map_measurement.h"
+#include "management/shard_moves.h"
 #include "management/targets.h"
 #include "protocol/trash_name.h"
 #include "protocol/usage_methods.h"
@@ -38,7 +39,11 @@ class UsageListing {
       const bool is_oldest = std::exchange(previous_version, row.version()) != row.version();
       Usage usage = make_usage(shard, map, row);
       const bool is_added = !is_selected_ || !usage.volume || is_selected_(usage.name);
-      if (is_first && is_qualified_identifier(map.pin_owner())) {
+      if (row.is_narrowed()) {
+        narrowed_versions_.insert({shard, MapId(map.map()), Version(row.version())});
+      }
+      if (is_first && (is_qualified_identifier(map.pin_owner()) ||
+                       narrowed_versions_.contains(from_proto(map.parent())))) {
         successors_.try_emplace(from_proto(map.parent()),
                                 is_added ? std::optional(rows_.size()) : std::nullopt);
       }
@@ -79,7 +84,8 @@ class UsageListing {
 
   std::vector<Usage> take_rows() {
     for (const auto& [parent, names] : dependents_) {
-      if (const auto position = indexes_.find(parent); position != indexes_.end()) {
+      if (const auto position = indexes_.find(parent);
+          position != indexes_.end() && !narrowed_versions_.contains(parent)) {
         rows_[position->second].dependents.assign(names.begin(), names.end());
       }
     }
@@ -100,13 +106,14 @@ class UsageListing {
   }
 
  private:
-  // Adds each version that a move has left to the snapshot or volume that continues it. Returns the
-  // index of the successor of each such row.
+  // Adds each version that a move or a narrowing has left to the snapshot or volume that continues
+  // it. Returns the index of the successor of each such row.
   std::map<size_t, std::optional<size_t>> merge_earlier_rows() {
     std::map<size_t, std::optional<size_t>> merged_rows;
     for (const auto& [version, successor] : successors_) {
       if (const auto row = indexes_.find(version);
-          row != indexes_.end() && !rows_[row->second].volume) {
+          row != indexes_.end() &&
+          (!rows_[row->second].volume || narrowed_versions_.contains(version))) {
         merged_rows[row->second] = successor;
       }
     }
@@ -142,7 +149,9 @@ class UsageListing {
   std::vector<Usage> rows_;
   std::map<MapReference, size_t> indexes_;  // Of the oldest row of each version.
   std::map<MapReference, std::set<std::string>> dependents_;
-  // For each version that a move has pinned: the oldest row of its child, if that is selected.
+  std::set<MapReference> narrowed_versions_;
+  // For each of those, and each version that a move has pinned: the oldest row of its child, if
+  // that is selected.
   std::map<MapReference, std::optional<size_t>> successors_;
   HashSet<uint64_t> pin_owners_;  // Of the maps in `dependents_`.
 };
@@ -259,28 +268,47 @@ Task<Status> add_earlier_usage(Context context, VolumeInfo& volume) {
   co_return Status();
 }
 
-// Returns the shard of `volume` and its current figures.
-Task<Result<std::pair<ShardId, proto::ListUsageResponse>>> measure_volume(Context context,
-                                                                          std::string volume) {
+// Follows the volume to its `shard`. Fails with kVolumeMoved if it leaves that during the scan.
+Task<Result<proto::ListUsageResponse>> measure_in_shard(Context context, uint64_t volume,
+                                                        ShardId& shard) {
   const RenewableContext steps(context);
-  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, {volume}));
-  ShardId shard = targets.front().shard;
   proto::ListUsageRequest request;
-  request.set_volume(targets.front().id.volume());
-  CO_ASSIGN_OR_RETURN(auto page,
+  request.set_volume(volume);
+  CO_ASSIGN_OR_RETURN(const auto page,
                       co_await call_current_shard(context, shard, methods::kListUsage, request));
   ObjectIo io(context.cluster);
   for (const proto::MapUsage& map : page.maps()) {
     if (!map.job().measurements().empty()) {
-      CO_ASSIGN_OR_RETURN(auto record, co_await measure_map(io, shard, map.job()));
+      auto measured = co_await measure_map(io, shard, map.job());
+      // A move drops the maps without entries.
+      if (has_error(measured, ErrorCode::kNotFound)) {
+        continue;
+      }
+      CO_ASSIGN_OR_RETURN(auto record, std::move(measured));
       if (!co_await call_shard(steps.renew_deadline(), shard, methods::kRecordUsage, record)) {
         *request.add_unrecorded() = std::move(record);
       }
     }
   }
-  CO_ASSIGN_OR_RETURN(page, co_await call_shard_without_redirect(steps.renew_deadline(), shard,
-                                                                 methods::kListUsage, request));
-  co_return std::pair(shard, std::move(page));
+  co_return co_await call_shard_without_redirect(steps.renew_deadline(), shard, methods::kListUsage,
+                                                 request);
+}
+
+// Returns the shard of `volume` and its current figures.
+Task<Result<std::pair<ShardId, proto::ListUsageResponse>>> measure_volume(Context context,
+                                                                          std::string volume) {
+  const RenewableContext steps(context);
+  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_volumes(context, {volume}));
+  for (ShardId shard = targets.front().shard;;) {
+    auto page =
+        co_await measure_in_shard(steps.renew_deadline(), targets.front().id.volume(), shard);
+    if (page) {
+      co_return std::pair(shard, *std::move(page));
+    }
+    if (!find_redirect(page.error())) {
+      co_return std::unexpected(std::move(page).error());
+    }
+  }
 }
 
 }  // namespace
@@ -299,9 +327,12 @@ Task<Result<std::vector<Usage>>> list_usage(Context context, std::string volume)
 }
 
 Task<Result<std::vector<Usage>>> list_cluster_usage(Context context, UsageFilter is_selected) {
-  UsageListing listing(std::move(is_selected));
-  CO_RETURN_IF_ERROR(co_await run_for_each_shard(
-      context, [&](ShardId shard) { return load_shard_usage(context, shard, listing); }));
+  UsageListing listing;
+  CO_RETURN_IF_ERROR(co_await read_between_moves(context, [&] {
+    listing = UsageListing(is_selected);
+    return run_for_each_shard(
+        context, [&](ShardId shard) { return load_shard_usage(context, shard, listing); });
+  }));
   co_return listing.take_rows();
 }
 

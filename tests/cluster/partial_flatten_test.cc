@@ -1,6 +1,5 @@
 // Volumes that continue in a child map, after a narrowing or a rollback, and have older snapshots.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <map>
 
@@ -158,7 +157,6 @@ TEST_F(PartialFlattenTest, NarrowedVolumeIsBilledForItsOwnBlocks) {
             expected);
 }
 
-// A known issue: the version in which a narrowing leaves its map counts as a deleted snapshot.
 TEST_F(PartialFlattenTest, UsageOfANarrowedVolumeListsNoDeletedSnapshot) {
   write_blocks(0, 16, 'a');
   create_snapshot("first");
@@ -167,8 +165,10 @@ TEST_F(PartialFlattenTest, UsageOfANarrowedVolumeListsNoDeletedSnapshot) {
   run_for(1min);
 
   const auto rows = run(management::list_usage(cluster->make_context(), kVolume)).value();
-  const ptrdiff_t deleted_count = std::ranges::count_if(rows, &management::Usage::is_deleted);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(deleted_count, 0), "deleted_count");
+  EXPECT_EQ(std::ranges::count_if(rows, &management::Usage::is_deleted), 0);
+  EXPECT_EQ(run(management::list_cluster_usage(cluster->make_context())).value().size(), 2);
+  EXPECT_EQ(management::sum_usage(rows).exclusive_bytes + management::sum_usage(rows).shared_bytes,
+            192 * kBlockSize);
 }
 
 TEST_F(PartialFlattenTest, CopiedBlocksAreBilledAfterAPartialFlattening) {

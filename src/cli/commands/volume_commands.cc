@@ -226,7 +226,7 @@ Status run_flatten(const GlobalOptions& options, const Arguments& arguments) {
   RETURN_IF_ERROR(run_operation(options, management::start_flattening, arguments.names));
   if (arguments.waits_until_finished) {
     RETURN_IF_ERROR(run_operation_for(options.get_timeout(kFlattenTimeout), options,
-                                      management::wait_until_flattened, arguments.names));
+                                      management::complete_flattening, arguments.names));
   }
   print_change(options, arguments.waits_until_finished ? "Flattened" : "Started to flatten",
                "volume", arguments.names);

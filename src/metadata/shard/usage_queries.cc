@@ -9,26 +9,10 @@
 namespace caldera::queries {
 namespace {
 
-// Includes the maps from before a rollback that no snapshot shows any more.
-std::set<MapId> list_volume_maps(const ShardState& state, const VolumeState& volume) {
-  std::set<MapId> maps;
-  const auto add_chain = [&](MapId id) {
-    while (maps.insert(id).second) {
-      if (const MapState& map = state.maps.get(id); map.parent && map.pin_owner == VolumeId()) {
-        id = map.parent->map;
-      }
-    }
-  };
-  add_chain(volume.map);
-  for (const SnapshotState& snapshot : volume.snapshots) {
-    add_chain(snapshot.map);
-  }
-  return maps;
-}
-
 struct MeasuredMap {
   const MapState* state;
   std::vector<VersionUsage> versions = list_version_usage(*state);
+  bool is_narrowed = false;  // Whether only a narrowing retains the last of `versions`.
 };
 
 // Whether `child` is the only holder of the version in which a narrowing has left `parent`.
@@ -38,21 +22,19 @@ bool is_narrowed_from(const MapState& child, const MeasuredMap& parent) {
          parent.versions.back().holder_count == 1;
 }
 
-// No user has made that version, so its blocks count for the oldest one that still shows them.
+// No user has made that version, so no listing shows it. Its blocks count for the oldest version of
+// the child, as after a move also those that were overwritten since.
 void attribute_narrowed_blocks(VersionUsage& hidden, std::span<VersionUsage> versions) {
-  if (versions.empty() || versions.front().measurement == nullptr) {
-    return;
-  }
   VersionUsage& oldest = versions.front();
-  const proto::Measurement& measured = *oldest.measurement;
-  const uint64_t count =
-      std::min(hidden.written_block_count, measured.has_base_difference_block_count()
-                                               ? measured.base_difference_block_count()
-                                               : measured.inherited_block_count());
-  hidden.written_block_count -= count;
+  const uint64_t count = std::exchange(hidden.written_block_count, 0);
   oldest.written_block_count += count;
-  oldest.unique_block_count += versions.size() == 1 ? count : 0;
   oldest.is_current &= hidden.is_current;
+  if (const proto::Measurement* const measured = oldest.measurement;
+      measured != nullptr && versions.size() == 1) {
+    oldest.unique_block_count += std::min(count, measured->has_base_difference_block_count()
+                                                     ? measured->base_difference_block_count()
+                                                     : measured->inherited_block_count());
+  }
 }
 
 // `replacements` take precedence over the maps of `state`. A parent precedes its children.
@@ -63,9 +45,10 @@ std::map<MapId, MeasuredMap> list_measured_maps(
   for (const MapId id : list_volume_maps(state, volume)) {
     const MapState& map = replacements.contains(id) ? replacements.at(id) : state.maps.get(id);
     MeasuredMap& added = maps.emplace(id, MeasuredMap{&map}).first->second;
-    if (map.parent && map.pin_owner == VolumeId()) {
+    if (map.parent && map.pin_owner == VolumeId() && !added.versions.empty()) {
       if (MeasuredMap& parent = maps.at(map.parent->map); is_narrowed_from(map, parent)) {
         attribute_narrowed_blocks(parent.versions.back(), added.versions);
+        parent.is_narrowed = true;
       }
     }
   }
@@ -114,7 +97,9 @@ proto::MapUsage describe_map(const MeasuredMap& measured, const VolumeState* vol
   const std::vector<VersionUsage>& versions = measured.versions;
   for (const VersionUsage& usage : versions) {
     if (!rows_by_version.contains(usage.version)) {
-      add_row(usage.version, map.block_count * kBlockSize).set_is_deleted(true);
+      proto::MapUsage::Row& row = add_row(usage.version, map.block_count * kBlockSize);
+      row.set_is_deleted(true);
+      row.set_is_narrowed(measured.is_narrowed && &usage == &versions.back());
     }
     // The next version determines which blocks are exclusive.
     const bool is_successor_current = &usage == &versions.back() || std::next(&usage)->is_current;
@@ -192,6 +177,23 @@ proto::ListUsageResponse list_maps_without_volume(const ShardState& state,
 }
 
 }  // namespace
+
+void add_map_chain(const ShardState& state, MapId id, std::set<MapId>& maps) {
+  while (maps.insert(id).second) {
+    if (const MapState& map = state.maps.get(id); map.parent && map.pin_owner == VolumeId()) {
+      id = map.parent->map;
+    }
+  }
+}
+
+std::set<MapId> list_volume_maps(const ShardState& state, const VolumeState& volume) {
+  std::set<MapId> maps;
+  add_map_chain(state, volume.map, maps);
+  for (const SnapshotState& snapshot : volume.snapshots) {
+    add_map_chain(state, snapshot.map, maps);
+  }
+  return maps;
+}
 
 void describe_volume_usage(const ShardState& state, const VolumeState& volume,
                            proto::VolumeInfo& info) {

@@ -5,6 +5,12 @@
 
 namespace caldera::queries {
 
+// Adds the map `id`, and its ancestors from before a rollback or a narrowing.
+void add_map_chain(const ShardState& state, MapId id, std::set<MapId>& maps);
+
+// Includes the maps from before a rollback that no snapshot shows any more.
+std::set<MapId> list_volume_maps(const ShardState& state, const VolumeState& volume);
+
 // Sets `stored_bytes`, `usage` and `snapshot_used_bytes` of `info`.
 void describe_volume_usage(const ShardState& state, const VolumeState& volume,
                            proto::VolumeInfo& info);

@@ -30,3 +30,17 @@ expected failure became a test that sends the ID, and also checks the retry's st
 
 **Rejected.** A could remember K. If it records K when the partition heals, that is after the replacement in runs 1 and 2
 alike. If it refuses K, every retry after a loss of the quorum fails, although no name has changed. Neither helps a retry at B.
+
+## A second look for release 0.5.0
+
+The proof holds for any server: it uses only that B cannot hear from A, and that the retry's bytes equal those of a first request. What
+is left is to refuse run 3, and each way to do so refuses valid requests:
+
+| Refuse a new key without an ID | Why not |
+|---|---|
+| Always, for deletions and rollbacks | Every existing client that sends keys breaks. One that drops its key to get through loses the protection that it has today. |
+| While the volume is younger than a timeout | A retry has no time limit, so the bug stays, and creating and deleting a volume in one script fails. |
+| While any metadata node is unreachable, or has been since the volume was created | One dead node would block these requests for good. A may also have lost K in a restart, or the request may never have reached it. |
+
+The last case shows that no state of the cluster suffices: a request that was lost on its way to A looks the same to its client.
+`known_issues/test_retry_without_id.py` shows the bug.

@@ -23,7 +23,7 @@ Task<Status> change_client(Context context, Target target,
   request.set_attachment(client.attachment.value);
   request.set_force(is_forced);
   CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await call_shard(context, target.shard, method, std::move(request)));
+                      co_await change_target(context, target, method, std::move(request)));
   co_return from_item_status(response.statuses(0));
 }
 

@@ -34,6 +34,7 @@ struct Attempt {
   std::string request_id_prefix;  // Equal in all attempts.
   // Another attempt may have taken effect, so the operation skips the checks that this would fail.
   bool is_repeated = false;
+  bool has_key = false;  // Otherwise there is no other attempt.
   std::map<Sequence, uint32_t> request_counts;
   // Nonzero in a replay: all groups have closed the prefix, so the operation can only collect their
   // recorded responses, and skips its checks. Volumes that no longer exist resolve to this shard.
@@ -57,6 +58,7 @@ struct Context {
   std::shared_ptr<const proto::CommandRecord>* unrecorded_command = nullptr;
 
   bool is_repeated() const { return attempt != nullptr && attempt->is_repeated; }
+  bool has_key() const { return attempt != nullptr && attempt->has_key; }
   bool is_replay() const { return attempt != nullptr && attempt->replay_shard != ShardId(); }
   // All attempts resolve names as of this index, so they never find different volumes.
   uint64_t get_attempt_index() const {

@@ -19,6 +19,8 @@ Status validate_key(const std::string& key) {
 
 bool is_success(const proto::IdempotentResponse& response) { return response.status() / 100 == 2; }
 
+bool is_expired(const proto::IdempotentResponse& response) { return response.status() == 410; }
+
 // What the groups knew of a key's requests when they closed its prefix.
 struct ClosedRequests {
   bool has_accepted_request = false;
@@ -63,7 +65,9 @@ Task<Result<proto::IdempotentResponse>> run_attempt(Context context,
                                                     const proto::RecordAttemptRequest& request,
                                                     const proto::IdempotencyRecord& record,
                                                     const RepeatableOperation& operation) {
-  Attempt attempt{.request_id_prefix = record.first_attempt(), .is_repeated = record.is_repeated()};
+  Attempt attempt{.request_id_prefix = record.first_attempt(),
+                  .is_repeated = record.is_repeated(),
+                  .has_key = true};
   const Context attempt_context{context.cluster, context.deadline, &attempt};
   CO_ASSIGN_OR_RETURN(proto::IdempotentResponse response, co_await operation(attempt_context));
   if (!attempt.is_repeated || is_success(response) || attempt_context.get_attempt_index() == 0) {
@@ -77,7 +81,8 @@ Task<Result<proto::IdempotentResponse>> run_attempt(Context context,
   }
   attempt.replay_shard = closed.replay_shard;
   CO_ASSIGN_OR_RETURN(response, co_await operation(attempt_context));
-  if (closed.has_accepted_request && attempt.request_counts.empty() && !is_success(response)) {
+  if (closed.has_accepted_request && attempt.request_counts.empty() && !is_success(response) &&
+      !is_expired(response)) {
     co_return make_error(kRequestExpired,
                          "the outcome is unknown: another request with idempotency key {:?} may "
                          "have taken effect, and its target has changed since",

@@ -70,15 +70,25 @@ Task<Result<Response>> call_cluster_group(Context context, rpc::Method<Request, 
   });
 }
 
-// Gives `request` a new request identifier, if it is a change with that field.
+// Whether `method` is a change whose response the shard records.
+template <typename Request, typename Response>
+constexpr bool needs_request_id(rpc::Method<Request, Response> method) {
+  constexpr bool kHasField = requires(Request request) { request.request_id(); };
+  return kHasField && method.id != methods::kGetSnapshots.id;
+}
+
+// Gives `request` a new request identifier, if it needs one. Shards are called concurrently, so the
+// requests that were redirected from each `first_shard` have a sequence of their own.
 template <typename Request, typename Response>
 Task<Result<Response>> call_shard_without_redirect(Context context, ShardId shard,
                                                    rpc::Method<Request, Response> method,
-                                                   Request request) {
+                                                   Request request, ShardId first_shard = {}) {
   if constexpr (requires { request.request_id(); }) {
-    if (method.id != methods::kGetSnapshots.id) {
+    if (needs_request_id(method)) {
+      const Attempt::Sequence sequence{shard, method.id,
+                                       first_shard == shard ? 0 : first_shard.value};
       CO_ASSIGN_OR_RETURN(*request.mutable_request_id(),
-                          co_await assign_request_id(context, {shard, method.id}));
+                          co_await assign_request_id(context, sequence));
     }
   }
   co_return co_await retry_while_busy(context.deadline, [&] {
@@ -90,8 +100,9 @@ Task<Result<Response>> call_shard_without_redirect(Context context, ShardId shar
 template <typename Request, typename Response>
 Task<Result<Response>> call_current_shard(Context context, ShardId& shard,
                                           rpc::Method<Request, Response> method, Request request) {
-  while (true) {
-    auto response = co_await call_shard_without_redirect(context, shard, method, request);
+  for (const ShardId first_shard = shard;;) {
+    auto response =
+        co_await call_shard_without_redirect(context, shard, method, request, first_shard);
     const std::optional<Redirect> redirect =
         response ? std::nullopt : find_redirect(response.error());
     if (!redirect || get_time() >= context.deadline) {

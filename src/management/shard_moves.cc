@@ -27,7 +27,8 @@ Task<> renew_hold(Context context, proto::GetLastMoveRequest request) {
   }
 }
 
-enum class MovePolicy : uint8_t { kDetect, kHoldAndDetect, kHold };
+// kHoldSinceFirstAttempt also detects the moves between the attempts of an operation.
+enum class MovePolicy : uint8_t { kDetect, kHoldAndDetect, kHoldSinceFirstAttempt, kHold };
 
 // Returns false, and drops the error of `operation`, if it detects that a move has overlapped it.
 Task<Result<bool>> run_between_moves(Context context, Task<Status> operation, MovePolicy policy) {
@@ -47,7 +48,17 @@ Task<Result<bool>> run_between_moves(Context context, Task<Status> operation, Mo
   if (holds_moves) {
     renewals.spawn(renew_hold(context, request));
   }
-  const Status status = co_await operation;
+  // A shard repeats its recorded response, which omits the volumes that it has got since.
+  const bool is_expired = policy == MovePolicy::kHoldSinceFirstAttempt && context.is_repeated() &&
+                          is_after_request(first.operation(), context.get_attempt_index());
+  Status status;
+  if (is_expired) {
+    status = make_error(kRequestExpired,
+                        "the outcome is unknown: volumes have moved between shards since the first "
+                        "request with this idempotency key");
+  } else {
+    status = co_await operation;
+  }
   renewals.cancel_all();
   request.set_releases_hold(true);
   const auto last = co_await call_cluster_group(context, methods::kGetLastMove, request);
@@ -142,10 +153,14 @@ Task<Status> read_between_moves(Context context, std::function<Task<Status>()> r
 }
 
 Task<Status> run_with_moves_held(Context context, Task<Status> operation, std::string advice) {
-  const MovePolicy policy = advice.empty() ? MovePolicy::kHold : MovePolicy::kHoldAndDetect;
-  CO_ASSIGN_OR_RETURN(const bool is_consistent,
-                      co_await run_between_moves(context, std::move(operation), policy));
-  if (!is_consistent) {
+  const MovePolicy policy = advice.empty() ? MovePolicy::kHold : MovePolicy::kHoldSinceFirstAttempt;
+  const Result<bool> is_consistent =
+      co_await run_between_moves(context, std::move(operation), policy);
+  if (has_error(is_consistent, kRequestExpired) && !advice.empty()) {
+    co_return make_error(kRequestExpired, "{}; with a new key, {}", is_consistent.error(), advice);
+  }
+  CO_RETURN_IF_ERROR(is_consistent);
+  if (!*is_consistent) {
     co_return make_error(ErrorCode::kConflict,
                          "volumes have moved between shards during the operation: {}", advice);
   }

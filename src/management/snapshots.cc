@@ -118,6 +118,26 @@ bool spans_shards(const Targets& targets) {
   return std::ranges::adjacent_find(targets, std::not_equal_to(), &Target::shard) != targets.end();
 }
 
+// The requests for several snapshots depend on which of the volumes share a shard. That must be the
+// same in all attempts.
+Task<Result<Targets>> resolve_new_snapshots(Context context, std::vector<SnapshotName> names) {
+  CO_ASSIGN_OR_RETURN(Targets targets, co_await resolve_snapshots(context, std::move(names)));
+  const auto moved = std::ranges::find_if(targets, [](const Target& target) {
+    return target.request_shard.value_or(target.shard) != target.shard;
+  });
+  if (moved != targets.end() &&
+      (spans_shards(targets) ||
+       std::ranges::adjacent_find(targets, std::not_equal_to(), &Target::request_shard) !=
+           targets.end())) {
+    co_return make_error(
+        kRequestExpired,
+        "the outcome is unknown: the volume of '{}' has moved between shards since "
+        "the first request with this idempotency key",
+        moved->name);
+  }
+  co_return targets;
+}
+
 Task<Result<proto::VolumeGroupList>> load_groups(Context context, const Targets& targets) {
   proto::FindVolumesRequest selection;
   for (const Target& target : targets) {
@@ -291,7 +311,7 @@ Task<Status> list_shard_snapshots(Context context, ShardId shard, uint64_t volum
 }
 
 Task<Status> snapshot_named_volumes(Context context, std::vector<SnapshotName> names) {
-  CO_ASSIGN_OR_RETURN(Targets targets, co_await resolve_snapshots(context, names));
+  CO_ASSIGN_OR_RETURN(Targets targets, co_await resolve_new_snapshots(context, names));
   CO_RETURN_IF_ERROR(co_await check_snapshots_absent(context, targets));
   proto::VolumeGroupList groups;
   if (spans_shards(targets) || targets.size() > kMaxBatchSize) {
@@ -310,7 +330,8 @@ Task<Status> snapshot_named_volumes(Context context, std::vector<SnapshotName> n
 }
 
 Task<Status> snapshot_atomically(Context context, std::vector<SnapshotName> names) {
-  CO_ASSIGN_OR_RETURN(const Targets targets, co_await resolve_snapshots(context, std::move(names)));
+  CO_ASSIGN_OR_RETURN(const Targets targets,
+                      co_await resolve_new_snapshots(context, std::move(names)));
   if (spans_shards(targets)) {
     proto::VolumeGroup group;
     for (const Target& target : targets) {

@@ -5,12 +5,29 @@
 namespace caldera::management {
 namespace {
 
+Task<Result<proto::FindVolumesResponse>> query_directory(Context context,
+                                                         std::span<const std::string> names) {
+  proto::FindVolumesResponse found;
+  for (const auto batch : split_into_batches(names)) {
+    proto::FindVolumesRequest request;
+    request.set_request_index(context.get_attempt_index());
+    request.mutable_names()->Add(batch.begin(), batch.end());
+    CO_ASSIGN_OR_RETURN(
+        const auto response,
+        co_await call_cluster_group(context, methods::kFindVolumes, std::move(request)));
+    found.MergeFrom(response);
+  }
+  co_return found;
+}
+
 // Makes a target for each element of `volume_names`, which may repeat.
 Task<Result<Targets>> locate_volumes(Context context, std::vector<std::string> volume_names) {
-  CO_ASSIGN_OR_RETURN(const auto locations, co_await find_volumes(context, volume_names));
+  CO_ASSIGN_OR_RETURN(const auto found, co_await query_directory(context, volume_names));
+  const bool uses_request_shards =
+      context.has_key() && found.request_shards_size() == found.locations_size();
   Targets targets(volume_names.size());
   for (size_t index = 0; index < targets.size(); ++index) {
-    const proto::VolumeLocation& location = locations.at(index);
+    const proto::VolumeLocation& location = found.locations().at(static_cast<int>(index));
     if (location.volume() == 0 && !context.is_replay()) {
       co_return make_error(ErrorCode::kNotFound, "volume '{}' does not exist", volume_names[index]);
     }
@@ -18,6 +35,9 @@ Task<Result<Targets>> locate_volumes(Context context, std::vector<std::string> v
     targets[index].shard =
         location.volume() == 0 ? context.attempt->replay_shard : ShardId(location.shard());
     targets[index].id.set_volume(location.volume());
+    if (uses_request_shards && location.volume() != 0) {
+      targets[index].request_shard = ShardId(found.request_shards(static_cast<int>(index)));
+    }
   }
   co_return targets;
 }
@@ -50,6 +70,16 @@ Task<Status> locate_in_shard(Context context, ShardId shard, std::span<const uin
 
 }  // namespace
 
+Result<ShardId> get_change_shard(const Target& target) {
+  if (target.request_shard == ShardId()) {
+    return make_error(kRequestExpired,
+                      "the outcome is unknown: '{}' has moved between shards twice since the first "
+                      "request with this idempotency key",
+                      target.name);
+  }
+  return target.request_shard.value_or(target.shard);
+}
+
 Task<Status> locate_volume_ids(Context context, std::vector<uint64_t> ids,
                                std::map<uint64_t, Target>& targets) {
   const auto is_located = [&](uint64_t id) { return targets.contains(id); };
@@ -73,18 +103,8 @@ Task<Status> locate_volume_ids(Context context, std::vector<uint64_t> ids,
 
 Task<Result<std::vector<proto::VolumeLocation>>> find_volumes(Context context,
                                                               std::span<const std::string> names) {
-  std::vector<proto::VolumeLocation> locations;
-  locations.reserve(names.size());
-  for (const auto batch : split_into_batches(names)) {
-    proto::FindVolumesRequest request;
-    request.set_request_index(context.get_attempt_index());
-    request.mutable_names()->Add(batch.begin(), batch.end());
-    CO_ASSIGN_OR_RETURN(
-        const auto response,
-        co_await call_cluster_group(context, methods::kFindVolumes, std::move(request)));
-    locations.insert(locations.end(), response.locations().begin(), response.locations().end());
-  }
-  co_return locations;
+  CO_ASSIGN_OR_RETURN(const auto found, co_await query_directory(context, names));
+  co_return std::vector(found.locations().begin(), found.locations().end());
 }
 
 Task<Result<Targets>> resolve_volumes(Context context, std::vector<std::string> names) {

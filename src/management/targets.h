@@ -15,7 +15,21 @@ struct Target {
   std::string name;       // VOLUME or VOLUME@SNAPSHOT.
   mutable ShardId shard;  // call_in_batches() updates it if the volume has moved.
   proto::Target id;
+  // For an operation with a key: the volume's shard when the key was recorded, or 0 if that is no
+  // longer known. Every attempt sends its changes there, and follows the same recorded redirects.
+  std::optional<ShardId> request_shard;
 };
+
+// Returns the shard that gets a change of `target` first. Fails with kRequestExpired.
+Result<ShardId> get_change_shard(const Target& target);
+
+// As call_shard(), for a change of `target`.
+template <typename Request, typename Response>
+Task<Result<Response>> change_target(Context context, Target target,
+                                     rpc::Method<Request, Response> method, Request request) {
+  CO_ASSIGN_OR_RETURN(const ShardId shard, get_change_shard(target));
+  co_return co_await call_shard(context, shard, method, std::move(request));
+}
 
 using Targets = std::vector<Target>;
 
@@ -123,7 +137,11 @@ Task<Status> call_in_batches(Context context, const Targets& targets,
                              AddItem add_item, ReadItem read_item) {
   std::map<ShardId, std::vector<size_t>> indexes_by_shard;
   for (size_t index = 0; index < targets.size(); ++index) {
-    indexes_by_shard[targets[index].shard].push_back(index);
+    const Target& target = targets[index];
+    CO_ASSIGN_OR_RETURN(const ShardId shard, needs_request_id(method)
+                                                 ? get_change_shard(target)
+                                                 : Result<ShardId>(target.shard));
+    indexes_by_shard[shard].push_back(index);
   }
   std::vector<Task<Status>> tasks;
   tasks.reserve(indexes_by_shard.size());

@@ -25,7 +25,9 @@ Task<Status> check_snapshots_detached(Context context, ShardId shard, HashSet<ui
 
 Task<Status> change_volumes(Context context, std::span<const std::string> names,
                             proto::ChangeVolumesRequest prototype) {
-  for (const auto batch : split_into_batches(names, kMaxVolumeBatchSize)) {
+  const bool is_indivisible = prototype.has_clone() && prototype.clone().snapshot().empty();
+  for (const auto batch :
+       split_into_batches(names, is_indivisible ? names.size() : kMaxVolumeBatchSize)) {
     proto::ChangeVolumesRequest request = prototype;
     request.mutable_names()->Add(batch.begin(), batch.end());
     CO_RETURN_IF_ERROR(

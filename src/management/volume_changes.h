@@ -8,7 +8,8 @@
 
 namespace caldera::management {
 
-// Applies the change in `prototype` to `names`, as one cluster operation for each batch.
+// Applies the change in `prototype` to `names`, as one cluster operation for each batch. The clones
+// of a volume's current contents are one batch.
 Task<Status> change_volumes(Context context, std::span<const std::string> names,
                             proto::ChangeVolumesRequest prototype);
 

@@ -155,6 +155,13 @@ Task<Status> clone_volumes_in_shard(Context context, SnapshotName source,
   CO_RETURN_IF_ERROR(validate_volume_names(names));
   CO_RETURN_IF_ERROR(source.snapshot.empty() ? validate_name("volume", source.volume)
                                              : validate_snapshot_names({&source, 1}));
+  // Each operation takes the contents of its own instant.
+  if (source.snapshot.empty() && names.size() > kMaxBatchSize) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "{} clones of a volume's current contents exceed the limit of {}: clone a "
+                         "snapshot instead",
+                         names.size(), kMaxBatchSize);
+  }
   const std::optional<uint64_t> size_bytes = options.clone_size_bytes;
   CO_RETURN_IF_ERROR(size_bytes ? validate_volume_size(*size_bytes) : Status());
   if (source.snapshot.empty() || size_bytes) {
@@ -193,7 +200,7 @@ Task<Status> resize_volume(Context context, std::string name, uint64_t size_byte
   item.set_volume(target.id.volume());
   item.set_size_bytes(size_bytes);
   CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await call_shard(context, target.shard, methods::kResizeVolumes, request));
+                      co_await change_target(context, target, methods::kResizeVolumes, request));
   co_return check_item_status(target, response.statuses(0));
 }
 
@@ -229,7 +236,7 @@ Task<Status> set_volume_limits(Context context, std::string name, LimitChange ch
   request.mutable_limits()->set_bytes_per_second(limits.bytes_per_second);
   request.mutable_limits()->set_burst_seconds(limits.burst_seconds);
   CO_RETURN_IF_ERROR(
-      co_await call_shard(context, targets.front().shard, methods::kSetVolumeLimits, request));
+      co_await change_target(context, targets.front(), methods::kSetVolumeLimits, request));
   co_return Status();
 }
 

@@ -28,6 +28,8 @@ Error make_redirect_error(std::optional<Redirect> redirect, ShardId previous_sha
                           previous_shard)};
   if (redirect) {
     append_record(error.detail, RedirectRecord{redirect->shard.value, redirect->operation});
+  } else {
+    error.detail = "divided";
   }
   return error;
 }

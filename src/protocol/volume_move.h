@@ -27,6 +27,7 @@ struct Redirect {
   uint64_t operation = 0;  // Of the move. It grows along a chain of redirects.
 };
 
+// The detail of the error is never empty.
 Error make_redirect_error(std::optional<Redirect> redirect, ShardId previous_shard);
 std::optional<Redirect> find_redirect(const Error& error);
 

@@ -91,6 +91,10 @@ class ClusterCheckpoint final : public raft::Checkpoint {
                           volume.set_group_index(group.request_index);
                           volume.set_name_index(entry.second.name_index);
                           volume.set_is_pinned(entry.second.is_pinned);
+                          const MoveHistory& moves = entry.second.moves;
+                          volume.set_move_index(moves.index);
+                          volume.set_previous_move_index(moves.previous_index);
+                          volume.set_previous_shard(moves.previous_shard.value);
                           *volume.mutable_location() = to_proto(entry.second);
                         }) ||
            take_records(lost_members_, kRecordsPerPiece,

@@ -64,6 +64,14 @@ Status validate_request(const Request& request) {
 
 }  // namespace
 
+// A lookup waits for a move that has begun, so no request after its beginning uses the source.
+ShardId VolumeLocation::get_request_shard(uint64_t request_index) const {
+  if (!is_after_request(moves.index, request_index)) {
+    return shard;
+  }
+  return is_after_request(moves.previous_index, request_index) ? ShardId() : moves.previous_shard;
+}
+
 proto::VolumeLocation to_proto(VolumeLocation location) {
   proto::VolumeLocation message;
   message.set_volume(location.volume.value);
@@ -279,6 +287,9 @@ void VolumeDirectory::finish_operation(const proto::ClusterCommand::FinishOperat
     } else if (request.has_move()) {
       if (!unchanged_volumes.contains(location.volume.value)) {
         VolumeLocation& moved = volumes_.at(name);
+        if (version >= kFormatVersion5 && moved.shard.value != request.shard()) {
+          moved.moves = {operation.id(), moved.moves.index, moved.shard};
+        }
         --volume_counts_[std::exchange(moved.shard, ShardId(request.shard()))];
         ++volume_counts_[moved.shard];
         moved.is_pinned = request.is_pinned();
@@ -395,6 +406,8 @@ void VolumeDirectory::restore_piece(const proto::ClusterCheckpointPiece& piece) 
     VolumeLocation location = from_proto(volume.location());
     location.name_index = volume.name_index();
     location.is_pinned = volume.is_pinned();
+    location.moves = {volume.move_index(), volume.previous_move_index(),
+                      ShardId(volume.previous_shard())};
     add_volume(volume.name(), location, {volume.group(), volume.group_index()});
   }
   for (const auto& member : piece.lost_members()) {

@@ -16,12 +16,23 @@
 
 namespace caldera {
 
+// The operations of a volume's last two moves between shards, or 0. From format version 5 on.
+struct MoveHistory {
+  uint64_t index = 0;
+  uint64_t previous_index = 0;
+  ShardId previous_shard;  // Between the two.
+};
+
 struct VolumeLocation {
+  // Returns the shard as of `request_index`, or 0 if that is no longer known.
+  ShardId get_request_shard(uint64_t request_index) const;
+
   VolumeId volume;
   ShardId shard;
   // In the directory: the operation that gave the volume its name, or 0 before format version 3.
   uint64_t name_index = 0;
   bool is_pinned = false;  // In the directory: whether the balancer must leave it in `shard`.
+  MoveHistory moves;       // In the directory.
 };
 
 struct GroupMembership {

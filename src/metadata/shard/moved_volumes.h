@@ -53,14 +53,30 @@ inline bool has_volume_left(const ShardState& state, VolumeId volume) {
   return move != nullptr && move->destination() != state.shard.value;
 }
 
-// Fails with kVolumeMoved. Shard::redirect_request() adds the Redirect.
+// The error has a Redirect if all `volumes` are in one shard.
+inline Error make_current_redirect(const ShardState& state, const std::vector<VolumeId>& volumes) {
+  std::optional<Redirect> redirect;
+  for (const VolumeId volume : volumes) {
+    const proto::shard_log::MoveRecord* const move = state.moves.find(volume);
+    const Redirect next = move == nullptr
+                              ? Redirect{state.shard}
+                              : Redirect{ShardId(move->destination()), move->operation()};
+    if (redirect && redirect->shard != next.shard) {
+      return make_redirect_error(std::nullopt, state.shard);
+    }
+    redirect = next;
+  }
+  return make_redirect_error(redirect, state.shard);
+}
+
+// Fails with kVolumeMoved. The error must pass through Shard::redirect_request().
 template <typename Request>
 Status check_volumes_present(const ShardState& state, const Request& request) {
   if constexpr (VolumeRequest<Request>) {
     if (!state.moves.empty() &&
         std::ranges::any_of(list_named_volumes(request),
                             [&](VolumeId volume) { return has_volume_left(state, volume); })) {
-      return std::unexpected(make_redirect_error(std::nullopt, state.shard));
+      return std::unexpected(make_current_redirect(state, list_named_volumes(request)));
     }
   }
   return {};

@@ -1,9 +1,9 @@
 // The methods of Shard for the moves of volumes between shards.
 #include <algorithm>
-#include <optional>
 #include <utility>
 #include <vector>
 
+#include "metadata/shard/moved_volumes.h"
 #include "metadata/shard/shard.h"
 #include "protocol/volume_move.h"
 
@@ -37,19 +37,7 @@ Task<Error> Shard::redirect_request(std::vector<VolumeId> volumes) {
   if (const Status status = co_await wait_until_exported(volumes); !status) {
     co_return status.error();
   }
-  const ShardState& state = get_state();
-  std::optional<Redirect> redirect;
-  for (const VolumeId volume : volumes) {
-    const proto::shard_log::MoveRecord* const move = state.moves.find(volume);
-    const Redirect next = move == nullptr
-                              ? Redirect{state.shard}
-                              : Redirect{ShardId(move->destination()), move->operation()};
-    if (redirect && redirect->shard != next.shard) {
-      co_return make_redirect_error(std::nullopt, state.shard);
-    }
-    redirect = next;
-  }
-  co_return make_redirect_error(redirect, state.shard);
+  co_return make_current_redirect(get_state(), volumes);
 }
 
 Task<Status> Shard::wait_until_exported(std::vector<VolumeId> volumes) {

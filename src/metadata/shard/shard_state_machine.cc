@@ -15,6 +15,7 @@ namespace caldera {
 namespace {
 
 constexpr size_t kCommandHeaderSize = 2;
+constexpr char kRedirectSeparator = '\0';
 
 // A state with more maps and objects is checked after proportionally more commands.
 constexpr uint64_t kCheckedItemsPerCommand = 64;
@@ -44,6 +45,12 @@ std::string encode_entry(uint8_t type, const google::protobuf::MessageLite& requ
 
 std::string encode_error(const Error& error) {
   return static_cast<char>(error.code) + error.message;
+}
+
+// A repeated request must get the redirect of the first, wherever its volumes are by then.
+std::string encode_redirect(const Error& error, FormatVersion version) {
+  return version < kFormatVersion5 ? encode_error(error)
+                                   : encode_error(error) + kRedirectSeparator + error.detail;
 }
 
 template <typename Response>
@@ -93,7 +100,8 @@ void ShardStateMachine::add_handler(commands::Command<Request, Response> command
     const ScopeExit reset_request_index([this] { state_.request_index = 0; });
     const auto apply_command = [&] {
       const Status status = check_volumes_present(state_, request);
-      return status ? encode_result(command.apply(state_, request)) : encode_error(status.error());
+      return status ? encode_result(command.apply(state_, request))
+                    : encode_redirect(status.error(), state_.format_version);
     };
     if constexpr (requires { request.request_id(); }) {
       if (!request.request_id().empty()) {
@@ -191,7 +199,10 @@ Result<ByteSpan> get_result_body(std::string_view result) {
   CALDERA_ASSERT(!result.empty());
   const std::string_view body = result.substr(1);
   if (result[0] != '\0') {
-    return std::unexpected(Error{static_cast<ErrorCode>(result[0]), std::string(body)});
+    const auto code = static_cast<ErrorCode>(result[0]);
+    const size_t end = code == kVolumeMoved ? body.find(kRedirectSeparator) : body.npos;
+    return std::unexpected(Error{code, std::string(body.substr(0, end)),
+                                 std::string(end == body.npos ? "" : body.substr(end + 1))});
   }
   return to_bytes(body);
 }

@@ -1,0 +1,76 @@
+// Verify:  spin -search -O2 keyed_move.pml                         (prints "errors: 0")
+//
+// Each of these macros disables one rule, and must produce a counterexample:
+//   NO_REQUEST_SHARD      an attempt starts at the volume's present shard
+//   NO_EXPIRY             an attempt starts at the previous shard after any number of moves
+//   NO_RECORDED_REDIRECT  a recorded refusal names the shard that has the volume now
+//
+// Three attempts of one change with an idempotency key, as in src/management/targets.h, while the
+// volume moves between three shards. The key is recorded in the initial state. An attempt numbers
+// its requests for each shard, and a shard records the result for each number.
+
+#define SHARD_COUNT 3
+#define MAX_MOVE_COUNT 3
+#define NONE 255
+#define APPLIED 254
+#define RESULT(shard) results[(shard) * (MAX_MOVE_COUNT + 1) + request_counts[shard]]
+
+byte location, previous_shard, move_count, apply_count;
+byte destinations[SHARD_COUNT];                             // Of each shard's last export.
+byte results[SHARD_COUNT * (MAX_MOVE_COUNT + 1)] = NONE;  // APPLIED, or the shard of a redirect.
+
+active proctype move_volume() {
+  byte offset;
+end_moves:
+  do
+  :: atomic {
+      move_count < MAX_MOVE_COUNT;
+      if :: offset = 1 :: offset = 2 fi;
+      previous_shard = location;
+      location = (location + offset) % SHARD_COUNT;
+      destinations[previous_shard] = location;
+      destinations[location] = location;
+      move_count++;
+      offset = 0
+    }
+  od
+}
+
+active [3] proctype run_attempt() {
+  byte shard, result, request_counts[SHARD_COUNT];
+  atomic {
+#ifdef NO_REQUEST_SHARD
+    shard = location
+#else
+    if
+    :: move_count == 0 -> shard = location
+#ifdef NO_EXPIRY
+    :: else -> shard = previous_shard
+#else
+    :: move_count == 1 -> shard = previous_shard
+    :: else -> goto end_attempt
+#endif
+    fi
+#endif
+  }
+  do
+  :: atomic {
+      if
+      :: RESULT(shard) == NONE && shard == location -> RESULT(shard) = APPLIED; apply_count++
+      :: RESULT(shard) == NONE && shard != location -> RESULT(shard) = destinations[shard]
+      :: else
+      fi;
+      assert(apply_count <= 1);
+      result = RESULT(shard);
+      if :: result == APPLIED -> goto end_attempt :: else fi;
+      request_counts[shard]++;
+#ifdef NO_RECORDED_REDIRECT
+      shard = destinations[shard]
+#else
+      shard = result
+#endif
+    }
+  od;
+end_attempt:
+  skip
+}

@@ -4,6 +4,7 @@
 
 #include "metadata/recovery/recovery_methods.h"
 #include "metadata/shard/move_methods.h"
+#include "metadata/shard/move_space_query.h"
 #include "metadata/shard/moved_volumes.h"
 #include "metadata/shard/queries.h"
 #include "metadata/shard/shard.h"
@@ -103,18 +104,43 @@ Task<Result<Response>> redirect_if_moved(Shard& shard, Task<Result<Response>> ha
                                          std::vector<VolumeId> volumes) {
   Result<Response> response = co_await handler;
   if (has_error(response, kVolumeMoved)) {
-    co_return std::unexpected(co_await shard.redirect_request(std::move(volumes)));
+    Error current = co_await shard.redirect_request(std::move(volumes));
+    // Below format version 5, the result of a command has no redirect.
+    if (current.code != kVolumeMoved || response.error().detail.empty()) {
+      co_return std::unexpected(std::move(current));
+    }
   }
   co_return response;
 }
 
-// The handler treats an attachment that has left the shard as a detached one.
+// Returns the last move of the attachment's volume, or 0, if the shard has the attachment.
+std::optional<uint64_t> find_import_operation(const ShardState& state, AttachmentId id) {
+  const AttachmentState* const attachment = state.attachments.find(id);
+  if (attachment == nullptr) {
+    return std::nullopt;
+  }
+  const proto::shard_log::MoveRecord* const move = state.moves.find(attachment->target.volume);
+  return move == nullptr ? 0 : move->operation();
+}
+
+// The handler treats an attachment that has left the shard as a detached one. Its refusal is final
+// for a gateway, and so is an outdated redirect, so neither may rest on a stale state.
 template <typename Response>
 Task<Result<Response>> redirect_if_moved(Shard& shard, Task<Result<Response>> handler,
                                          AttachmentId attachment) {
+  const std::optional<uint64_t> first_import = find_import_operation(shard.get_state(), attachment);
   Result<Response> response = co_await handler;
+  if (shard.get_state().moved_attachments.contains(attachment)) {
+    CO_RETURN_IF_ERROR(co_await shard.get_replica().get_group().read_barrier());
+  }
   const VolumeId* const volume = shard.get_state().moved_attachments.find(attachment);
   if (volume == nullptr) {
+    const std::optional<uint64_t> last_import =
+        find_import_operation(shard.get_state(), attachment);
+    if (has_error(response, ErrorCode::kFenced) && last_import && last_import != first_import) {
+      co_return make_error(ErrorCode::kBusy, "attachment {} has arrived during the request",
+                           attachment);
+    }
     co_return response;
   }
   // A gateway releases no lease while its open is unanswered, and the move waits for that release.
@@ -386,6 +412,7 @@ void ShardServer::register_management_methods() {
   route_method(methods::kImportVolumes, &Shard::import_volumes);
   route_method(methods::kFenceMoves, &Shard::fence_moves);
   route_command(methods::kFlattenChildren, commands::kFlattenChildren);
+  route_query(methods::kGetMoveSpace, queries::get_move_space);
   route_method(methods::kGetShardStatistics, &Shard::get_statistics);
   route_query(methods::kListMaps, queries::list_maps);
   route_command(methods::kRetireNodes, commands::kRetireNodes);

@@ -131,6 +131,7 @@ constexpr auto kRules = std::to_array<MethodRule>({
     {551, "ImportVolumes"},
     {552, "FenceMoves"},
     {553, "FlattenChildren"},
+    {554, "GetMoveSpace"},
     {580, "ListUsage"},
     {581, "RecordUsage", kWorker},
     {582, "ListHiddenVersions"},

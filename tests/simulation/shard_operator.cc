@@ -13,12 +13,14 @@
 namespace caldera::simulation {
 namespace {
 
-// Returns success for the refusals that the other operators and earlier removals cause.
+// Returns success for the refusals that the other operators, earlier removals and small disks
+// cause.
 Status ignore_expected_refusal(const Status& status) {
   const auto has_text = [&](std::string_view text) {
     return status.error().message.contains(text);
   };
-  return !status && (has_error(status, ErrorCode::kNotFound) || has_text("has been removed") ||
+  return !status && (has_error(status, ErrorCode::kNotFound) ||
+                     has_error(status, ErrorCode::kNoSpace) || has_text("has been removed") ||
                      has_text("is the last one") || has_text("resume-reclamation"))
              ? Status()
              : status;

@@ -220,6 +220,10 @@ ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
     return move_gate_.get_last_move(std::move(request));
   });
 
+  server.handle(methods::kRemoveShard, [this](proto::RemoveShardRequest request) {
+    return guard_request(methods::kRemoveShard.id, move_gate_.remove_shard(std::move(request)));
+  });
+
   // These requests are proposed unchanged, as the field of a command that `get_field` returns.
   const auto add_command = [&]<typename Method>(Method method, auto get_field) {
     server.handle(method, [this, method, get_field](typename Method::Request request) {
@@ -238,7 +242,6 @@ ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
   add_command(methods::kChangeClusterHistory, &Command::mutable_change_history);
   add_command(methods::kSettleGroup, &Command::mutable_settle_group);
   add_command(methods::kSetVolumeGroup, &Command::mutable_set_volume_group);
-  add_command(methods::kRemoveShard, &Command::mutable_remove_shard);
   add_command(methods::kDeleteSchedule, &Command::mutable_delete_schedule);
 
   const auto mutex = std::make_shared<Semaphore>(1);
@@ -733,7 +736,9 @@ Task<Result<proto::FindVolumesResponse>> ClusterService::find_volumes(
       co_return make_error(ErrorCode::kBusy, "another operation on volume '{}' is unfinished",
                            name);
     }
-    *response.add_locations() = to_proto(directory.find_volume(name, request.request_index()));
+    const VolumeLocation location = directory.find_volume(name, request.request_index());
+    *response.add_locations() = to_proto(location);
+    response.add_request_shards(location.get_request_shard(request.request_index()).value);
   }
   co_return response;
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/scope_exit.h"
+#include "metadata/shard/move_space.h"
 #include "protocol/history_methods.h"
 #include "protocol/volume_move.h"
 
@@ -37,6 +38,8 @@ Task<Status> MoveGate::begin_move(proto::ClusterCommand command) {
     }
   }
   CO_RETURN_IF_ERROR(co_await run_all(std::move(probes)));
+  const Semaphore::Permit permit = co_await space_mutex_.acquire();
+  CO_RETURN_IF_ERROR(co_await check_move_space(request));
   std::erase_if(hold_expiries_, [](const auto& entry) { return entry.second <= get_time(); });
   if (!hold_expiries_.empty()) {
     co_return make_error(ErrorCode::kBusy, "an operation on all shards is unfinished");
@@ -44,6 +47,30 @@ Task<Status> MoveGate::begin_move(proto::ClusterCommand command) {
   ++proposal_count_;
   const ScopeExit end_proposal([this] { --proposal_count_; });
   co_return co_await propose_cluster_command(context_.group, std::move(command));
+}
+
+Task<Result<proto::Empty>> MoveGate::remove_shard(proto::RemoveShardRequest request) {
+  const Semaphore::Permit permit = co_await space_mutex_.acquire();
+  CO_RETURN_IF_ERROR(co_await context_.group.read_barrier());
+  const ClusterState& state = context_.get_state();
+  const std::set<ShardId>& removed_shards = state.directory.get_removed_shards();
+  // Otherwise the command has no effect, or its refusal names the better reason.
+  if (!request.is_reinstated() && !removed_shards.contains(ShardId(request.shard())) &&
+      removed_shards.size() + 1 < state.shards.size() &&
+      state.directory.find_outcome(request.request_id()) == nullptr) {
+    proto::GetMoveSpaceRequest query;
+    query.add_removed_shards(request.shard());
+    for (const ShardId shard : removed_shards) {
+      query.add_removed_shards(shard.value);
+    }
+    CO_RETURN_IF_ERROR(co_await context_.cluster.refresh_view(get_time() + kProbeTimeout));
+    CO_RETURN_IF_ERROR((co_await ClusterMoveSpace::load(context_.cluster, query)).check_removal());
+  }
+  proto::ClusterCommand command;
+  command.set_request_id(request.request_id());
+  *command.mutable_remove_shard() = std::move(request);
+  CO_RETURN_IF_ERROR(co_await propose_cluster_command(context_.group, std::move(command)));
+  co_return proto::Empty();
 }
 
 Task<Result<proto::LastMove>> MoveGate::get_last_move(proto::GetLastMoveRequest request) {
@@ -61,6 +88,34 @@ Task<Result<proto::LastMove>> MoveGate::get_last_move(proto::GetLastMoveRequest 
   proto::LastMove response;
   response.set_operation(directory.get_last_move());
   co_return response;
+}
+
+// The shards know the space of a move only from its export on, so the query names the others.
+Task<Status> MoveGate::check_move_space(const proto::ChangeVolumesRequest& request) {
+  const VolumeDirectory& directory = context_.get_state().directory;
+  if (directory.get_operations().contains(request.request_id()) ||
+      directory.find_outcome(request.request_id()) != nullptr) {
+    co_return Status();
+  }
+  proto::GetMoveSpaceRequest query;
+  const auto add_volumes = [&](const proto::ChangeVolumesRequest& move) {
+    for (const std::string& name : move.names()) {
+      if (const VolumeLocation location = directory.find_volume(name, 0);
+          location.volume != VolumeId() && location.shard.value != move.shard()) {
+        query.add_moving_volumes(location.volume.value);
+      }
+    }
+  };
+  add_volumes(request);
+  if (query.moving_volumes().empty()) {
+    co_return Status();
+  }
+  for (const auto& [request_id, operation] : directory.get_operations()) {
+    if (operation.request().has_move()) {
+      add_volumes(operation.request());
+    }
+  }
+  co_return (co_await ClusterMoveSpace::load(context_.cluster, std::move(query))).check_move();
 }
 
 Task<Status> MoveGate::check_shard_serving(ShardId shard) {

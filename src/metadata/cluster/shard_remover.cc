@@ -9,6 +9,7 @@
 
 #include "base/log.h"
 #include "metadata/shard/move_methods.h"
+#include "metadata/shard/move_space.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/volume_methods.h"
 #include "protocol/volume_move.h"
@@ -33,6 +34,19 @@ ShardId select_destination(const ClusterContext& context, ShardId previous) {
              : emptiest;
 }
 
+// Halves a batch that is too large for the free space, and stops at the first error.
+Task<Status> move_fitting_volumes(const ClusterContext& context, std::span<const std::string> names,
+                                  ShardId destination) {
+  const Status status = co_await request_move(context, names, destination);
+  if (!has_error(status, ErrorCode::kNoSpace) || names.size() == 1) {
+    co_return status;
+  }
+  const size_t half = names.size() / 2;
+  CO_RETURN_IF_ERROR(co_await move_fitting_volumes(context, names.first(half), destination));
+  co_return co_await move_fitting_volumes(context, names.subspan(half), destination);
+}
+
+// Ends early if the volumes that have moved must be flattened first.
 Task<> move_all_volumes(const ClusterContext& context, ShardId shard) {
   std::vector<std::string> names;
   for (const auto& [name, location] : context.get_state().directory.get_volumes()) {
@@ -53,9 +67,12 @@ Task<> move_all_volumes(const ClusterContext& context, ShardId shard) {
     if (batch.empty()) {
       continue;
     }
-    if (const Status status = co_await request_move(context, batch, destination); !status) {
+    if (const Status status = co_await move_fitting_volumes(context, batch, destination); !status) {
       log_warning("volumes of a removed shard not moved",
                   {{"shard", shard}, {"error", status.error()}});
+      if (status.error().code == ErrorCode::kNoSpace) {
+        co_return;
+      }
     }
   }
 }
@@ -70,6 +87,19 @@ Task<Result<bool>> copy_inherited_data(const ClusterContext& context, ShardId sh
       co_await context.cluster.call_shard(shard, methods::kGetShardStatistics, query, retry));
   if (statistics.map_count() == 0) {
     co_return true;
+  }
+  proto::GetMoveSpaceRequest space_query;
+  for (const ShardId removed : context.get_state().directory.get_removed_shards()) {
+    space_query.add_removed_shards(removed.value);
+  }
+  const auto space = co_await ClusterMoveSpace::load(context.cluster, std::move(space_query));
+  if (const Status status = space.check_removal_copies(); !status) {
+    log_warning("no further copy of a removed shard starts",
+                {{"shard", shard}, {"error", status.error()}});
+    co_return false;
+  }
+  if (!context.get_state().directory.get_removed_shards().contains(shard)) {
+    co_return false;
   }
   proto::shard_log::FlattenChildrenRequest request;
   request.set_parent_shard(shard.value);
@@ -128,8 +158,8 @@ Task<> empty_removed_shards(ClusterContext context) {
         co_await move_all_volumes(context, shard);
       }
       if (!empty_shards.contains(shard) &&
-          context.get_state().directory.count_volumes(shard) == 0 &&
-          (co_await copy_inherited_data(context, shard)).value_or(false)) {
+          (co_await copy_inherited_data(context, shard)).value_or(false) &&
+          context.get_state().directory.count_volumes(shard) == 0) {
         empty_shards.insert(shard);
       }
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/volume_move.h"
 #include "runtime/scheduler.h"
 
 namespace caldera {
@@ -66,7 +67,11 @@ std::optional<proto::MeasureJob> MeasurePlanner::claim_job() {
     const auto position = scopes_.find(id);
     const MeasurementScope scope =
         position == scopes_.end() ? MeasurementScope() : position->second;
-    if (map->version != pending.version && now < pending.deadline && !scope.counts_lost_blocks) {
+    // The copy that a move has reserved cannot start before the first measurement.
+    const bool is_urgent =
+        scope.counts_lost_blocks ||
+        (map->measurements.empty() && is_qualified_identifier(map->pin_owner.value));
+    if (map->version != pending.version && now < pending.deadline && !is_urgent) {
       enqueue_map(id, kIdleDelay, pending.deadline);
     } else if (auto job = make_measure_job(*map, kMaxMeasurementCount, scope);
                !job.measurements().empty()) {

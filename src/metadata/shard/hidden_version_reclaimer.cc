@@ -5,13 +5,16 @@
 #include <span>
 
 #include "base/log.h"
+#include "metadata/shard/move_space.h"
 #include "protocol/cluster_space.h"
 #include "protocol/usage_methods.h"
+#include "protocol/volume_move.h"
 
 namespace caldera {
 namespace {
 
 constexpr Duration kQueryTimeout = 5s;
+constexpr Duration kSpaceQueryInterval = 5s;
 
 // A flattening copies at most this many blocks for each one that it saves.
 constexpr uint64_t kMaxCopiedBlocksPerSavedBlock = 16;
@@ -92,6 +95,7 @@ Task<> HiddenVersionReclaimer::run_loop() {
     for (const proto::ListHiddenVersionsResponse& response : responses) {
       add_parents(response);
     }
+    co_await update_urgent_budget();
     co_await start_flattenings();
   }
 }
@@ -109,6 +113,20 @@ Task<std::vector<proto::ListHiddenVersionsResponse>> HiddenVersionReclaimer::que
   co_return responses;
 }
 
+// The budget lasts for one round, because the copies that it starts use it up.
+Task<> HiddenVersionReclaimer::update_urgent_budget() {
+  urgent_budget_ = 0;
+  const auto is_waiting = [&](const auto& entry) {
+    const MapState& map = *entry.second;
+    return may_flatten(map) &&
+           is_reserved_copy(map, find_copied_block_count(map, std::nullopt).value_or(UINT64_MAX));
+  };
+  if (get_time() >= next_space_query_time_ && std::ranges::any_of(state_.maps, is_waiting)) {
+    urgent_budget_ = (co_await ClusterMoveSpace::load(cluster_)).get_urgent_copy_budget();
+    next_space_query_time_ = get_time() + kSpaceQueryInterval;
+  }
+}
+
 // A shard's claim precedes its queries, so of two concurrent ones at least one sees the other.
 Task<> HiddenVersionReclaimer::start_flattenings() {
   Selection selection = select_maps(UINT64_MAX);
@@ -121,8 +139,8 @@ Task<> HiddenVersionReclaimer::start_flattenings() {
     for (const auto responses = co_await query; const auto& response : responses) {
       claimed_count += response.claimed_block_count();
     }
-    selection = select_maps(
-        std::min(selected_count, subtract_saturating(get_copy_budget(cluster_), claimed_count)));
+    const uint64_t budget = std::max(get_copy_budget(cluster_), urgent_budget_);
+    selection = select_maps(std::min(selected_count, subtract_saturating(budget, claimed_count)));
     hidden_versions_.set_claimed_block_count(count_claimed_blocks() + selection.block_count);
   }
   const proto::FlattenMapsRequest& request = selection.request;
@@ -209,8 +227,12 @@ uint64_t HiddenVersionReclaimer::get_prefix_share(const MapState& map,
 void HiddenVersionReclaimer::find_hidden_versions() {
   MeasurementScopes& scopes = scopes_.emplace();
   std::map<MapId, std::map<Version, uint32_t>> child_counts;
+  std::map<MapId, std::set<Version>> moved_versions;
   for (const auto& [clone, pin] : state_.pins) {
     ++child_counts[pin->map][pin->version];
+    if (is_qualified_identifier(clone.value)) {
+      moved_versions[pin->map].insert(pin->version);
+    }
   }
   for (const auto& [id, map] : state_.maps) {
     if (map->parent && map->pin_owner == VolumeId()) {
@@ -229,23 +251,30 @@ void HiddenVersionReclaimer::find_hidden_versions() {
   }
   hidden_versions_.clear_items();
   for (const auto& [id, counts] : child_counts) {
-    add_hidden_versions(state_.maps.get(id), counts);
+    add_hidden_versions(state_.maps.get(id), counts, moved_versions[id]);
   }
 }
 
 void HiddenVersionReclaimer::add_hidden_versions(const MapState& map,
-                                                 const std::map<Version, uint32_t>& child_counts) {
+                                                 const std::map<Version, uint32_t>& child_counts,
+                                                 const std::set<Version>& moved_versions) {
   const std::vector<VersionUsage> versions = list_version_usage(map);
   const auto is_hidden = [&](const VersionUsage& usage) {
     const auto position = child_counts.find(usage.version);
     return position != child_counts.end() && position->second == usage.holder_count;
   };
   MeasurementScope scope{.counts_lost_blocks = has_lost_data(map) || has_lost_parent(map)};
-  // The children of consecutive hidden versions together keep what only these show.
-  for (size_t first = 0, end = 0; first < versions.size(); first = ++end) {
+  const auto is_moved = [&](size_t index) {
+    return moved_versions.contains(versions[index].version);
+  };
+  // The children of consecutive hidden versions together keep what only these show. A moved version
+  // counts alone, because its snapshot lives on, and a copy would end the sharing between them.
+  for (size_t first = 0, end = 0; first < versions.size(); first = end = std::max(end, first + 1)) {
     uint64_t child_count = 0;
     bool has_shares = !scope.counts_lost_blocks;
-    for (; end < versions.size() && is_hidden(versions[end]); ++end) {
+    for (; end < versions.size() && is_hidden(versions[end]) &&
+           (end == first || (!is_moved(first) && !is_moved(end)));
+         ++end) {
       scope.hidden_versions.insert(versions[end].version);
       child_count += versions[end].holder_count;
       has_shares &= versions[end].is_current;
@@ -275,6 +304,12 @@ void HiddenVersionReclaimer::add_hidden_versions(const MapState& map,
   }
 }
 
+// Whether a move has reserved the space for the copy, and gets all of it back at its end.
+bool HiddenVersionReclaimer::is_reserved_copy(const MapState& map, uint64_t copied_count) const {
+  return is_qualified_identifier(map.pin_owner.value) && !has_lost_parent(map) &&
+         copied_count <= get_parent_share(map);
+}
+
 // A loss in the parent ends only with the last copy, so the copies of all children must fit.
 bool HiddenVersionReclaimer::should_flatten(const MapState& map, uint64_t copied_count,
                                             uint64_t budget) const {
@@ -282,7 +317,8 @@ bool HiddenVersionReclaimer::should_flatten(const MapState& map, uint64_t copied
     return find_lost_block_count(list_version_usage(map).front()) == 0U &&
            copied_count * get_hidden_parent(map).child_count() <= budget;
   }
-  return get_required_share(copied_count) <= get_parent_share(map);
+  return get_required_share(copied_count) <= get_parent_share(map) ||
+         (urgent_budget_ != 0 && is_reserved_copy(map, copied_count));
 }
 
 // Several copies get this shard's part of the budget, and a single one may use all of it.
@@ -305,10 +341,13 @@ HiddenVersionReclaimer::Selection HiddenVersionReclaimer::select_maps(
   }
   std::ranges::sort(candidates);
   candidates.resize(std::min(candidates.size(), options_.page_size));
-  const uint64_t shard_budget = budget / std::max<size_t>(cluster_.get_shards().size(), 1);
+  const size_t shard_count = std::max<size_t>(cluster_.get_shards().size(), 1);
   for (const auto& [count, id] : candidates) {
-    if (count == 0 || (claimed_count + count <= (claimed_count == 0 ? budget : shard_budget) &&
-                       selected_count + count <= max_block_count)) {
+    const uint64_t map_budget =
+        std::max(budget, is_reserved_copy(state_.maps.get(id), count) ? urgent_budget_ : 0);
+    if (count == 0 ||
+        (claimed_count + count <= map_budget / (claimed_count == 0 ? 1 : shard_count) &&
+         selected_count + count <= max_block_count)) {
       claimed_count += count;
       selected_count += count;
       if (const std::optional<MapReference> base = find_base(state_.maps.get(id))) {

@@ -12,7 +12,8 @@ namespace caldera {
 // A version is hidden if only child maps retain it: those of clones or of a rollback, after the
 // snapshot was deleted. A leader flattens each of its maps whose copy would be smaller than its
 // share of what the hidden parent occupies, or that no longer shows the lost blocks of such a
-// parent. See journal/hidden-versions.md.
+// parent. See journal/hidden-versions.md. While space is short, a moved map is also flattened if
+// that saves nothing yet: see move_space.h.
 class HiddenVersionReclaimer {
  public:
   HiddenVersionReclaimer(ShardReplica& replica, ClusterClient& cluster,
@@ -35,6 +36,7 @@ class HiddenVersionReclaimer {
 
   Task<> run_loop();
   Task<std::vector<proto::ListHiddenVersionsResponse>> query_shards(std::set<ShardId> shards);
+  Task<> update_urgent_budget();
   Task<> start_flattenings();
   uint64_t count_claimed_blocks() const;
   void add_parents(const proto::ListHiddenVersionsResponse& versions);
@@ -45,7 +47,9 @@ class HiddenVersionReclaimer {
   std::optional<MapReference> find_base(const MapState& map) const;
   uint64_t get_prefix_share(const MapState& map, const VersionUsage* next_version) const;
   void find_hidden_versions();
-  void add_hidden_versions(const MapState& map, const std::map<Version, uint32_t>& child_counts);
+  void add_hidden_versions(const MapState& map, const std::map<Version, uint32_t>& child_counts,
+                           const std::set<Version>& moved_versions);
+  bool is_reserved_copy(const MapState& map, uint64_t copied_count) const;
   bool should_flatten(const MapState& map, uint64_t copied_count, uint64_t budget) const;
   Selection select_maps(uint64_t max_block_count) const;
 
@@ -56,6 +60,8 @@ class HiddenVersionReclaimer {
   proto::ListHiddenVersionsResponse hidden_versions_;  // Of this shard.
   std::map<MapReference, HiddenVersion> parents_;      // Also of other shards.
   std::optional<MeasurementScopes> scopes_;
+  uint64_t urgent_budget_ = 0;  // See ClusterMoveSpace::get_urgent_copy_budget().
+  Instant next_space_query_time_;
   TaskScope tasks_;
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "metadata/shard/move_space.pb.h"
 #include "metadata/shard/shard_log.pb.h"
 #include "rpc/method.h"
 
@@ -12,5 +13,6 @@ inline constexpr rpc::Method<proto::shard_log::ImportVolumesRequest, proto::Empt
 inline constexpr rpc::Method<proto::shard_log::FenceMovesRequest, proto::Empty> kFenceMoves{552};
 inline constexpr rpc::Method<proto::shard_log::FlattenChildrenRequest, proto::Empty>
     kFlattenChildren{553};
+inline constexpr rpc::Method<proto::GetMoveSpaceRequest, proto::MoveSpace> kGetMoveSpace{554};
 
 }  // namespace caldera::methods

@@ -1,0 +1,95 @@
+// Operations that last while their volume moves between shards, and the state that a move leaves.
+#include <optional>
+#include <string>
+
+#include "cluster/disaster_recovery_fixture.h"
+#include "management/flatten.h"
+#include "management/shard_moves.h"
+#include "management/usage.h"
+
+namespace caldera::management {
+namespace {
+
+class MovedVolumeTest : public DisasterRecoveryTest {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    client = &connect(volume_uri);
+  }
+
+  void move_to_other_shard(const std::string& name = kVolume) {
+    const ShardId shard(3 - execute(get_volume_info, name).shard.value);
+    execute(move_volumes_to_shard, {name}, shard, /*is_pinned=*/true);
+  }
+
+  void write_blocks(uint64_t first_block, uint32_t block_count, char value) {
+    ASSERT_TRUE(wait_for_reply(start_request(
+        *client, nbd::Command::kWrite, first_block * kBlockSize, block_count * kBlockSize, value)));
+  }
+
+  nbd::Client* client = nullptr;
+};
+
+TEST_F(MovedVolumeTest, SnapshotsKeepSharingTheirBlocks) {
+  write_blocks(0, 8, 'a');
+  for (int index = 0; index < 3; ++index) {
+    create_snapshot(std::to_string(index));
+    write_blocks(0, 1, 'b');
+  }
+  write_blocks(16, 192, 'c');
+  create_snapshot("large");
+  run_for(1min);
+  move_to_other_shard();
+  run_for(2min);
+  EXPECT_EQ(execute(get_volume_info, kVolume).stored_bytes, 0);
+}
+
+TEST_F(MovedVolumeTest, WaitForAFlatteningFollowsTheVolume) {
+  write_blocks(0, 64, 'a');
+  create_snapshot("first");
+  create_clone("first", "clone");
+  get_process(NodeRole::kWorker).crash();
+  execute(start_flattening, {"clone"});
+  move_to_other_shard("clone");
+  std::optional<Status> status;
+  cluster->get_client().spawn(
+      store_result(complete_flattening(cluster->make_context(), {"clone"}), status));
+  run_for(10s);
+  ASSERT_FALSE(status.has_value());
+  get_process(NodeRole::kWorker).restart();
+  ASSERT_TRUE(cluster->run_until([&] { return status.has_value(); }, 2min));
+  EXPECT_TRUE(status.value());
+  EXPECT_EQ(execute(get_volume_info, "clone").chain_depth, 0);
+  EXPECT_EQ(read_block(open_volume("clone"), 0), make_block('a'));
+}
+
+Task<Status> move_repeatedly(Context context, std::string name, const bool* is_finished) {
+  for (uint32_t count = 0; !*is_finished; ++count) {
+    CO_RETURN_IF_ERROR(
+        co_await move_volumes_to_shard(context, {name}, ShardId(1 + count % 2), true));
+    co_await sleep_for(5ms);
+  }
+  co_return Status();
+}
+
+TEST_F(MovedVolumeTest, UsageListsAMovingVolumeOnce) {
+  bool is_finished = false;
+  std::optional<Status> status;
+  cluster->get_client().spawn(
+      store_result(move_repeatedly(cluster->make_context(), kVolume, &is_finished), status));
+  const auto count_volume_rows = [](const std::vector<Usage>& rows) {
+    return std::ranges::count(rows, kVolume, &Usage::name);
+  };
+  for (int count = 0; count < 100; ++count) {
+    run_for(count * 100us);
+    ASSERT_EQ(count_volume_rows(execute(list_cluster_usage, {})), 1);
+    write_blocks(0, 1, 'a');
+    ASSERT_EQ(count_volume_rows(execute(list_usage, kVolume)), 1);
+  }
+  is_finished = true;
+  ASSERT_TRUE(cluster->run_until([&] { return status.has_value(); }, 10s));
+  EXPECT_TRUE(status.value());
+}
+
+}  // namespace
+}  // namespace caldera::management

@@ -1,0 +1,14 @@
+# A relay's guest cannot read behind 32 MiB of waiting writes
+
+Found by a model testing the clients.
+
+**Symptom.** Two writes of 17 MiB from QEMU wait, for another owner or for an eleventh storage host. Its next read gets no reply.
+Behind two writes of 15 MiB, the read succeeds. The manual promises that reads through a relay continue.
+
+**Cause.** The relay serves its guest with `nbd::Transmission`, whose parser stops at `kMaxPendingWriteBytes`. The
+[second connection](read-behind-resent-write.md) only helps a read that the relay has parsed.
+
+**Open.** The relay could accept what a guest's queue holds, which is 16 requests of 32 MiB for QEMU, and still send only 32 MiB to the
+gateway. Its [connection log](relay-log-overflow.md) would need room for that.
+
+**Test.** `test_read_continues_behind_waiting_writes` is expected to fail with writes of 17 MiB.

@@ -3,6 +3,7 @@
 #include <ranges>
 #include <set>
 
+#include "management/recovery/backup_comparison.h"
 #include "management/recovery/history_status.h"
 #include "metadata/cluster/cluster_state_machine.h"
 #include "metadata/recovery/cluster_summary.h"
@@ -197,8 +198,12 @@ class ClusterSurveyor {
     for (const auto& [address, summary] : summaries_) {
       RETURN_IF_ERROR(merge_summary(summary, false));
     }
-    RETURN_IF_ERROR(merge_summary(find_newest_summary(), true));
-    return merge_summary(view_, true);
+    // The layout versions of two histories are not comparable, so the newer state decides.
+    const ReplicaReport* const newest = survey_.replicas.find_newest_replicas()[0];
+    const bool is_backup_newer =
+        backup_ != nullptr && newest != nullptr && lacks_backup_state(*newest, *backup_);
+    RETURN_IF_ERROR(merge_summary(find_newest_summary(), !is_backup_newer));
+    return merge_summary(view_, !is_backup_newer);
   }
 
   // The nodes that have formed another cluster take over the groups whose own nodes are gone.

@@ -1,5 +1,6 @@
 // A generation is unique, and has no effect until the cluster group has recorded it.
 #include "cluster/grown_cluster_fixture.h"
+#include "management/schedules.h"
 #include "metadata/recovery/recovery_methods.h"
 
 namespace caldera::management {
@@ -10,7 +11,7 @@ class InterruptedRecoveryTest : public GrownClusterFixture,
                                 public testing::WithParamInterface<size_t> {
  protected:
   // Stops the command and the source node of the last started group. Returns that node's index.
-  size_t interrupt_forced_quorum() {
+  size_t interrupt_forced_quorum(void (Process::*stop)() = &Process::crash) {
     const RecoveryPlan plan = execute(plan_forced_quorum, nullptr);
     const std::string counter = "log.raft_checkpoint_installed";
     const uint64_t expected_count = get_counter(counter) + GetParam();
@@ -23,7 +24,7 @@ class InterruptedRecoveryTest : public GrownClusterFixture,
     const size_t index =
         std::ranges::find(addresses, plan.groups.at(plan.groups.size() - GetParam()).address) -
         addresses.begin();
-    apply_to_nodes({index}, &Process::crash);
+    apply_to_nodes({index}, stop);
     return index;
   }
 };
@@ -85,6 +86,47 @@ TEST_P(InterruptedRecoveryTest, LaterForcedQuorumPrefersTheReplicasThatContinued
   run_for(10s);
   force_quorum();
   EXPECT_EQ(read_block(open_volume("second"), 0), make_block('b'));
+}
+
+TEST_P(InterruptedRecoveryTest, LaterBackupIsPreferredToTheAbandonedGeneration) {
+  start_cluster();
+  create_volume("second");
+  run_for(1s);
+  apply_to_nodes({3, 4, 5, 6}, &Process::crash);
+  run_for(5s);
+  const size_t source_index = interrupt_forced_quorum(&Process::pause);
+  apply_to_nodes({3, 4, 5, 6}, &Process::restart);
+  run_for(3s);
+  execute(declare_replicas_lost, format_addresses({source_index}));
+  for (const char* const name : {kVolume, "second"}) {
+    ASSERT_TRUE(write_block(open_volume(name), 0, 'b'));
+  }
+  execute(set_schedule, {.name = "daily", .keep_count = 1});
+  back_up();
+
+  // Without its witnesses, the source does not learn that its generation is superseded.
+  SimulatedLinks& links = cluster->get_simulator().get_links();
+  const std::string source_host = get_process(NodeRole::kMetadata, source_index).get_name();
+  for (const simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
+    links.partition({source_host}, {node->process.get_name()});
+  }
+  for (size_t index = 0; index < kMetadataNodeCount; ++index) {
+    if (index != source_index) {
+      replace_metadata_disk(index, make_blank_images());
+    }
+  }
+  apply_to_nodes({source_index}, &Process::resume);
+  restart_client();
+  run_for(10s);
+  const RecoveryPlan plan = execute(plan_forced_quorum, &backup);
+  EXPECT_THAT(plan.groups,
+              testing::Each(testing::Field(&RecoveredGroup::source, RecoverySource::kBackup)));
+  links.heal();
+  execute(execute_recovery, plan);
+  EXPECT_EQ(execute(list_schedules).size(), 1);
+  for (const char* const name : {kVolume, "second"}) {
+    EXPECT_EQ(read_block(open_volume(name), 0), make_block('b'));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(StartedGroups, InterruptedRecoveryTest, testing::Values(1, 2, 3));

@@ -1,10 +1,13 @@
 // Recoveries and diagnoses whose survey of the replicas is incomplete, or includes former members.
 #include <gtest/gtest-spi.h>
 
+#include <map>
+
 #include "cluster/grown_cluster_fixture.h"
 #include "management/membership.h"
 #include "management/recovery/replica_survey.h"
 #include "management/schedules.h"
+#include "metadata/shard/shard_state_machine.h"
 
 namespace caldera::management {
 namespace {
@@ -162,6 +165,37 @@ TEST_F(RecoverySurveyTest, ABackupIsPreferredToARestartedOldDiskWithALongerLog) 
 
   EXPECT_THAT(execute(plan_forced_quorum, &backup).groups,
               Each(Field(&RecoveredGroup::source, RecoverySource::kBackup)));
+  ASSERT_TRUE(try_recover_from_backup());
+  EXPECT_EQ(read_block(open_volume(), 0), make_block('a'));
+}
+
+TEST_F(RecoverySurveyTest, ABackupIsPreferredToAnOldDiskWithUnappliedEntriesAtItsIndex) {
+  start_small_cluster();
+  const Images old_images = save_images();
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+  std::map<uint64_t, std::string> files_by_index;  // Of the last command of shard 1.
+  for (int count = 0; count < 300; ++count) {
+    create_snapshot(std::to_string(count));
+    back_up();
+    ShardStateMachine machine(ShardId(1));
+    ASSERT_TRUE(load_group_state(machine, backup.pieces.at(1)));
+    files_by_index[machine.get_state().applied_index] = backup_file;
+  }
+  replace_metadata_disks(kFirstNodes, old_images);
+  restart_nodes(NodeRole::kGateway);
+  for (backup_file.clear(); backup_file.empty();) {
+    ASSERT_NO_FATAL_FAILURE(leave_uncommitted_entry());
+    const ReplicaSurvey survey = run(survey_replicas(cluster->make_context()));
+    const raft::proto::ReplicaReport& replica = *survey.find_newest_replicas().at(1);
+    const auto file = files_by_index.lower_bound(replica.first_unapplied_command_index());
+    ASSERT_NE(file, files_by_index.end());
+    if (replica.has_first_unapplied_command_index() && file->first <= replica.last_index()) {
+      backup_file = file->second;
+    }
+  }
+  backup = parse_metadata_backup(backup_file).value();
+
+  EXPECT_EQ(execute(plan_forced_quorum, &backup).groups.at(1).source, RecoverySource::kBackup);
   ASSERT_TRUE(try_recover_from_backup());
   EXPECT_EQ(read_block(open_volume(), 0), make_block('a'));
 }

@@ -1,5 +1,6 @@
 """Recoveries of a cluster whose shards or replicas have changed."""
 
+import shutil
 import time
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from harness.client import Client
 from harness.cluster import MIB
 from harness.firewall import CAN_PARTITION, drop_matching_packets
+from harness.metadata_node import run_extra_metadata_node
 from harness.scenarios import SMALL_CLUSTER, restart_on_blank_disks
 from harness.waiting import wait_until
 from test_listeners import RPC_PORT
@@ -72,3 +74,29 @@ def test_dead_nodes_are_replaced_one_at_a_time_after_a_forced_quorum(start_clust
                                   "--timeout", 50)
 
     assert all(group["settled"] for group in groups)
+
+
+def test_recovery_from_a_backup_uses_its_layouts(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    backup_path, copy_path = cluster.directory / "metadata.backup", cluster.directory / "disk_copy"
+    cluster.run("volume", "create", "vm", "--size", MIB)
+    with run_extra_metadata_node(cluster, "metadata-3", 0):
+        wait_until(lambda: len(cluster.run_json("metadata", "list")) == 4, "the node registers")
+        cluster.kill_nodes("metadata-2")
+        shutil.copy(cluster.directory / "metadata-2/disk", copy_path)
+        cluster.start_nodes("metadata-2")
+        cluster.wait_until_healthy()
+        cluster.run("metadata", "replace", "metadata-0", "metadata-3", "--wait")
+        cluster.run("metadata", "backup", backup_path)
+        cluster.kill_nodes("metadata-0", "metadata-1", "metadata-2")
+    for index in (1, 2, 3):
+        (cluster.directory / f"metadata-{index}/disk").unlink()
+    shutil.copy(copy_path, cluster.directory / "metadata-2/disk")
+    cluster.start_nodes("metadata-1", "metadata-2")
+    with run_extra_metadata_node(cluster, "metadata-3", 0):
+        cluster.run("metadata", "force-quorum", "--backup", backup_path, "--yes")
+
+        groups = cluster.run("metadata", "groups").stdout
+
+    assert "metadata-0" not in groups
+    assert "metadata-3" in groups

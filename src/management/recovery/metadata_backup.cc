@@ -22,8 +22,13 @@ struct Trailer {
   std::array<char, 8> magic = kMagic;
 };
 
-Task<Result<std::vector<std::string>>> transfer_state(Context context, ShardId group) {
+struct GroupState {
   std::vector<std::string> pieces;
+  std::optional<proto::LogEntryId> last_entry;
+};
+
+Task<Result<GroupState>> transfer_state(Context context, ShardId group) {
+  GroupState state;
   proto::ReadGroupStateRequest request;
   request.set_transfer_id(context.cluster.get_runtime().random());
   while (true) {
@@ -31,9 +36,12 @@ Task<Result<std::vector<std::string>>> transfer_state(Context context, ShardId g
         auto page, co_await context.cluster.call_group(group, methods::kReadGroupState, request,
                                                        context.get_retry_options()));
     if (page.pieces().empty()) {
-      co_return pieces;
+      co_return state;
     }
-    std::ranges::move(*page.mutable_pieces(), std::back_inserter(pieces));
+    if (page.has_last_entry()) {
+      state.last_entry = page.last_entry();
+    }
+    std::ranges::move(*page.mutable_pieces(), std::back_inserter(state.pieces));
     request.set_page_index(request.page_index() + 1);
   }
 }
@@ -50,13 +58,12 @@ Task<Status> check_group_intact(Context context, proto::GroupLayout layout) {
   co_return Status();
 }
 
-Task<Result<std::vector<std::string>>> read_group_state(Context context,
-                                                        proto::GroupLayout layout) {
+Task<Result<GroupState>> read_group_state(Context context, proto::GroupLayout layout) {
   while (true) {
     CO_RETURN_IF_ERROR(co_await check_group_intact(context, layout));
-    auto pieces = co_await transfer_state(context, ShardId(layout.id()));
-    if (!has_error(pieces, ErrorCode::kConflict)) {
-      co_return pieces;
+    auto state = co_await transfer_state(context, ShardId(layout.id()));
+    if (!has_error(state, ErrorCode::kConflict)) {
+      co_return state;
     }
   }
 }
@@ -87,10 +94,14 @@ Result<Manifest::Group> verify_group(ShardId id, const std::vector<std::string_v
 Task<Status> copy_groups(Context context, const BackupSink& sink, Manifest& manifest) {
   const std::vector<proto::GroupLayout> layouts = context.cluster.get_group_layouts();
   for (const proto::GroupLayout& layout : layouts) {
-    CO_ASSIGN_OR_RETURN(const auto pieces, co_await read_group_state(context, layout));
+    CO_ASSIGN_OR_RETURN(const GroupState state, co_await read_group_state(context, layout));
+    const std::vector<std::string>& pieces = state.pieces;
     Manifest::Group& group = *manifest.add_groups();
     CO_ASSIGN_OR_RETURN(group, verify_group(ShardId(layout.id()), {pieces.begin(), pieces.end()},
                                             layouts.size() - 1));
+    if (state.last_entry) {
+      *group.mutable_last_entry() = *state.last_entry;
+    }
     for (const std::string& piece : pieces) {
       group.add_piece_sizes(piece.size());
       group.add_piece_checksums(compute_checksum(to_bytes(piece)));

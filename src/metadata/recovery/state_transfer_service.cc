@@ -52,6 +52,7 @@ Task<Result<proto::ReadGroupStateResponse>> StateTransferService::read_state(
   if (group == nullptr) {
     co_return make_error(ErrorCode::kNotLeader, "shard {} is not open", id);
   }
+  const uint64_t term = group->get_term();
   CO_RETURN_IF_ERROR(co_await group->read_barrier());
   CO_ASSIGN_OR_RETURN(Transfer* const transfer,
                       advance_transfer(request.transfer_id(), id, request.page_index()));
@@ -61,6 +62,12 @@ Task<Result<proto::ReadGroupStateResponse>> StateTransferService::read_state(
     co_return make_sequence_error(request.transfer_id(), request.page_index());
   }
   proto::ReadGroupStateResponse response;
+  // After a read barrier, a leader has applied an entry of its own term.
+  if (request.page_index() == 0 && group->get_term() == term &&
+      group->get_format_version() >= kFormatVersion5) {
+    response.mutable_last_entry()->set_index(group->get_applied_index());
+    response.mutable_last_entry()->set_term(term);
+  }
   while (response.ByteSizeLong() < kPageSize) {
     std::optional<std::string> piece = transfer->checkpoint->read_piece();
     if (!piece) {

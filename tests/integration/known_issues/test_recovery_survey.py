@@ -1,14 +1,12 @@
 """Recoveries from a backup that overlook running metadata nodes."""
 
 import contextlib
-import shutil
 import time
 import tomllib
 
 from harness.client import Client
 from harness.cluster import MIB
 from harness.known_issue import check_promise, expect_failure
-from harness.metadata_node import run_extra_metadata_node
 from harness.scenarios import SMALL_CLUSTER, restart_on_blank_disks
 from harness.waiting import wait_until
 from test_second_recovery import SHARD_NAMES, run_shard_nodes
@@ -61,32 +59,6 @@ def test_recovery_finishes_if_only_the_client_lists_a_shard(start_cluster):
     assert "Shard 1 returns to the backup" in result.stderr
     assert "ALL ITS VOLUMES ARE LOST" not in result.stderr
     check_promise(result.returncode == 0, result.stderr.splitlines()[-1])
-
-
-@expect_failure("the survey takes the layouts from a replica that the plan rejects")
-def test_recovery_from_a_backup_uses_its_layouts(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER)
-    backup_path, copy_path = cluster.directory / "metadata.backup", cluster.directory / "disk_copy"
-    cluster.run("volume", "create", "vm", "--size", MIB)
-    with run_extra_metadata_node(cluster, "metadata-3", 0):
-        wait_until(lambda: len(cluster.run_json("metadata", "list")) == 4, "the node registers")
-        cluster.kill_nodes("metadata-2")
-        shutil.copy(cluster.directory / "metadata-2/disk", copy_path)
-        cluster.start_nodes("metadata-2")
-        cluster.wait_until_healthy()
-        cluster.run("metadata", "replace", "metadata-0", "metadata-3", "--wait")
-        cluster.run("metadata", "backup", backup_path)
-        cluster.kill_nodes("metadata-0", "metadata-1", "metadata-2")
-    for index in (1, 2, 3):
-        (cluster.directory / f"metadata-{index}/disk").unlink()
-    shutil.copy(copy_path, cluster.directory / "metadata-2/disk")
-    cluster.start_nodes("metadata-1", "metadata-2")
-    with run_extra_metadata_node(cluster, "metadata-3", 0):
-        cluster.run("metadata", "force-quorum", "--backup", backup_path, "--yes")
-
-        groups = cluster.run("metadata", "groups").stdout
-
-    check_promise("metadata-0" not in groups, f"the replaced node is a member again: {groups}")
 
 
 @expect_failure("a lost shard looks like one whose nodes know no running node")

@@ -39,7 +39,8 @@ constexpr std::array kInspectionMethods{methods::kFindGarbage.id, methods::kGetS
 constexpr std::array kDataChangeMethods{
     methods::kCreateSnapshots.id, methods::kCreateSnapshotSet.id, methods::kProtectVolumes.id,
     methods::kRenameVolumes.id,   methods::kResizeVolumes.id,     methods::kResolveSnapshots.id,
-    methods::kRollbackVolumes.id, methods::kWaitForWitnesses.id,  methods::kImportVolumes.id};
+    methods::kRollbackVolumes.id, methods::kWaitForWitnesses.id,  methods::kImportVolumes.id,
+    methods::kRenumberVolumes.id};
 
 // The other management changes. They must succeed without storage nodes.
 constexpr std::array kOtherChangeMethods{
@@ -422,6 +423,9 @@ void ShardServer::register_management_methods() {
   route_command(methods::kRestorePins, commands::kRestorePins);
   route_command(methods::kSeverParents, commands::kSeverParents);
   route_command(methods::kRestoreParents, commands::kRestoreParents);
+  route_query(methods::kListMoves, queries::list_moves);
+  route_command(methods::kRenumberVolumes, commands::kRenumberVolumes);
+  route_command(methods::kRestoreRedirects, commands::kRestoreRedirects);
   route_query(methods::kGetRecoverySource, queries::get_recovery_source);
 }
 

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "metadata/cluster/format_support.h"
+#include "metadata/cluster/move_survey.h"
 #include "metadata/recovery/recovery_methods.h"
 #include "metadata/shard/shard_state_machine.h"
 #include "protocol/cluster_management_methods.h"
@@ -100,16 +101,30 @@ Task<> renew_generation(Context context, ShardId group, Address node, uint32_t g
   }
 }
 
+// Whether the moves between shards cannot be reconciled while a node runs release 0.4.0.
+Task<bool> needs_format_version_5(Context context) {
+  const Result<MoveSurvey> survey =
+      co_await survey_moves(context.cluster, context.cluster.get_group_layouts().size() - 1);
+  co_return survey ? survey->get_required_format() >= kFormatVersion5
+                   : has_error(survey, ErrorCode::kUnsupported);
+}
+
 // Fails if the reconciliation waits for a node that runs an earlier release.
 Task<Status> check_node_releases(Context context) {
+  const FormatVersion version = context.cluster.get_format_version();
+  if (version == kFormatVersion3 || version >= kFormatVersion5) {
+    co_return Status();
+  }
   proto::GetMembershipRequest request;
   request.set_allows_unconfirmed_history(true);
   CO_ASSIGN_OR_RETURN(const proto::Membership membership,
                       co_await context.cluster.get_cluster_group().call(
                           methods::kGetMembership, request, context.get_retry_options()));
-  const Status support =
-      check_nodes_support_format(membership, kFormatVersion3, DownNodePolicy::kIgnore);
-  if (has_error(support, ErrorCode::kConflict)) {
+  const Status support = check_nodes_support_format(
+      membership, version < kFormatVersion3 ? kFormatVersion3 : kFormatVersion5,
+      DownNodePolicy::kIgnore);
+  if (has_error(support, ErrorCode::kConflict) &&
+      (version < kFormatVersion3 || co_await needs_format_version_5(context))) {
     co_return make_error(ErrorCode::kConflict, "{}. The recovery then finishes by itself",
                          support.error().message);
   }
@@ -163,9 +178,7 @@ Task<Status> wait_until_reconciled(Context context, const RecoveryPlan& plan) {
         co_return Status();
       }
       CO_RETURN_IF_ERROR(co_await check_omitted_shards(context, plan));
-      if (context.cluster.get_format_version() < kFormatVersion3) {
-        CO_RETURN_IF_ERROR(co_await check_node_releases(context));
-      }
+      CO_RETURN_IF_ERROR(co_await check_node_releases(context));
     }
     co_await sleep_for(kPollInterval);
   }

@@ -4,6 +4,7 @@
 #include "base/scope_exit.h"
 #include "metadata/cluster/copyset_keeper.h"
 #include "metadata/cluster/disk_substitution.h"
+#include "metadata/cluster/duplicate_repair.h"
 #include "metadata/cluster/format_support.h"
 #include "metadata/cluster/gateway_peers.h"
 #include "metadata/cluster/leader_announcer.h"
@@ -324,6 +325,7 @@ Task<> ClusterService::run_background_work() {
   tasks.spawn(execute_volume_operations(context_));
   tasks.spawn(execute_snapshot_schedules(context_));
   tasks.spawn(delete_expired_volumes(context_));
+  tasks.spawn(repair_duplicate_volumes(context_));
   tasks.spawn(empty_removed_shards(context_));
   tasks.spawn(balance_load(context_));
   tasks.spawn(retire_nodes_in_shards(context_));

@@ -75,11 +75,16 @@ Status check_move_allowed(const ClusterState& state) {
   return {};
 }
 
-Status begin_operation(ClusterState& state, uint64_t index,
-                       const Command::BeginOperation& command) {
+Status check_not_reconciling(const ClusterState& state) {
   if (state.history.is_reconciling()) {
     return make_error(ErrorCode::kBusy, "the recovery of the metadata is unfinished");
   }
+  return {};
+}
+
+Status begin_operation(ClusterState& state, uint64_t index,
+                       const Command::BeginOperation& command) {
+  RETURN_IF_ERROR(check_not_reconciling(state));
   const proto::ChangeVolumesRequest& request = command.request();
   RETURN_IF_ERROR(state.schedules.check_running(request.snapshot().run()));
   if (request.has_move() && state.directory.find_outcome(request.request_id()) == nullptr) {
@@ -152,6 +157,10 @@ Status ClusterState::dispatch_command(uint64_t index, const Command& command) {
       return begin_recovery(*this, command.begin_recovery());
     case Command::kReconcile:
       return reconcile_cluster(*this, command.reconcile());
+    case Command::kBeginRenumbering:
+      RETURN_IF_ERROR(require_format_version(format_version, kFormatVersion5, "a renumbering"));
+      RETURN_IF_ERROR(check_not_reconciling(*this));
+      return directory.begin_renumbering(index, command.begin_renumbering());
     case Command::kSettleGroup:
       settle_group(*this, command.settle_group());
       return {};

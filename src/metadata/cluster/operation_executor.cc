@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "metadata/cluster/operation_steps.h"
 #include "metadata/cluster/snapshot_operation.h"
+#include "metadata/recovery/recovery_methods.h"
 #include "metadata/shard/move_methods.h"
 #include "protocol/request_id.h"
 #include "protocol/volume_methods.h"
@@ -27,8 +28,9 @@ class OperationStep {
     if (request_.has_snapshot()) {
       co_return co_await advance_snapshot_operation(context_, operation_);
     }
-    if (request_.has_move()) {
-      CO_ASSIGN_OR_RETURN(const Refusals refusals, co_await export_volumes());
+    if (request_.has_move() || operation_.has_renumbering()) {
+      CO_ASSIGN_OR_RETURN(const Refusals refusals,
+                          co_await (request_.has_move() ? export_volumes() : renumber_volume()));
       co_return co_await finish_operation(context_, operation_, refusals);
     }
     if (operation_.has_abort_reason()) {
@@ -151,6 +153,16 @@ class OperationStep {
     return call_shards(context_.cluster, operation_, methods::kExportVolumes, std::move(prototype),
                        [this](proto::shard_log::ExportVolumesRequest& request, int index) {
                          request.add_volumes(get_volume(index));
+                       });
+  }
+
+  Task<Result<Refusals>> renumber_volume() {
+    proto::RenumberVolumesRequest prototype;
+    prototype.set_operation(operation_.id());
+    return call_shards(context_.cluster, operation_, methods::kRenumberVolumes,
+                       std::move(prototype),
+                       [this](proto::RenumberVolumesRequest& request, int /*index*/) {
+                         *request.add_items() = operation_.renumbering();
                        });
   }
 

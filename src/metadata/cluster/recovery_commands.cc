@@ -69,6 +69,9 @@ Status reconcile_cluster(ClusterState& state, const proto::ReconcileCluster& com
     state.directory.correct_volume(volume.name(), from_proto(volume.location()),
                                    state.format_version);
   }
+  if (state.format_version >= kFormatVersion5) {
+    state.directory.reserve_identifiers(command.reserved_volume_count());
+  }
   for (const uint32_t node : command.retired_nodes()) {
     state.nodes.resume_retirement(NodeId(node));
   }

@@ -7,11 +7,12 @@
 
 #include "base/log.h"
 #include "metadata/cluster/format_support.h"
+#include "metadata/cluster/move_reconciliation.h"
+#include "metadata/cluster/move_survey.h"
 #include "metadata/cluster/revocation_recovery.h"
 #include "metadata/cluster/shard_calls.h"
 #include "metadata/recovery/recovery_methods.h"
 #include "metadata/recovery/witnesses.h"
-#include "metadata/shard/move_methods.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/group_layout.h"
 #include "protocol/map_types.h"
@@ -25,7 +26,6 @@ constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kCallTimeout = 3s;
 constexpr Duration kProbeTimeout = 1s;
 constexpr int kBatchSize = 1024;
-constexpr size_t kMaxNamePrefixLength = 96;
 
 // One attempt. An error means that it must be repeated.
 class Reconciliation {
@@ -51,7 +51,7 @@ class Reconciliation {
     CO_RETURN_IF_ERROR(co_await recover_revocations(context_));
     // With the new format, the shards record the position of their suspension.
     CO_RETURN_IF_ERROR(co_await change_shard_phases(proto::RECOVERY_PHASE_NONE));
-    CO_RETURN_IF_ERROR(co_await finish_moves());
+    CO_RETURN_IF_ERROR(co_await reconcile_moves(context_));
     // No reachable replica of the earlier generation grants a lease any more.
     const Instant lease_expiry = get_time() + context_.lease_duration;
     for (ShardId shard(1); shard.value <= shard_count_; shard = shard + 1) {
@@ -106,21 +106,6 @@ class Reconciliation {
     co_return Status();
   }
 
-  // Gives a recovered shard the volumes whose import it has lost. Afterwards no request of an
-  // earlier move has an effect, so the listings see each volume and each pin where it stays.
-  Task<Status> finish_moves() {
-    if (context_.get_state().format_version < kFormatVersion4) {
-      co_return Status();
-    }
-    const uint64_t next_operation = context_.group.get_applied_index() + 1;
-    proto::shard_log::FenceMovesRequest request;
-    request.set_min_export_operation(next_operation);
-    CO_RETURN_IF_ERROR(co_await call_every_shard(context_, methods::kFenceMoves, request));
-    request.set_min_import_operation(next_operation);
-    CO_RETURN_IF_ERROR(co_await call_every_shard(context_, methods::kFenceMoves, request));
-    co_return Status();
-  }
-
   // An isolated node must not finish a recovery, because the earlier generation may serve again.
   Status check_witnesses_reachable(const proto::Membership& membership) const {
     std::set<HostId> hosts;
@@ -143,19 +128,31 @@ class Reconciliation {
   }
 
   // Only from format version 3 on do the shards skip the map versions of the lost states. A
-  // recovery usually follows the loss of nodes, so those that are down do not prevent it.
+  // recovered cluster group may also have an earlier version than a shard.
   Task<Status> activate_required_format(proto::Membership membership) {
-    proto::ActivateFormatRequest request;
-    if (context_.get_state().format_version < kFormatVersion3) {
-      CO_RETURN_IF_ERROR(
-          check_nodes_support_format(membership, kFormatVersion3, DownNodePolicy::kIgnore));
-      proto::ClusterCommand command;
-      command.mutable_activate_format()->set_format_version(kFormatVersion3);
-      CO_RETURN_IF_ERROR(co_await propose_cluster_command(context_.group, std::move(command)));
+    CO_ASSIGN_OR_RETURN(const bool allows_moves, co_await wait_for_pending_exports(context_));
+    CO_RETURN_IF_ERROR(
+        co_await activate_format(membership, allows_moves ? kFormatVersion4 : kFormatVersion3));
+    if (allows_moves && context_.get_state().format_version < kNewestFormatVersion) {
+      CO_ASSIGN_OR_RETURN(const MoveSurvey survey,
+                          co_await survey_moves(context_.cluster, shard_count_));
+      CO_RETURN_IF_ERROR(co_await activate_format(membership, survey.get_required_format()));
     }
+    proto::ActivateFormatRequest request;
     request.set_format_version(context_.get_state().format_version);
     CO_RETURN_IF_ERROR(co_await call_every_shard(context_, methods::kActivateShardFormat, request));
     co_return Status();
+  }
+
+  // A recovery usually follows the loss of nodes, so those that are down do not prevent it.
+  Task<Status> activate_format(const proto::Membership& membership, FormatVersion version) {
+    if (context_.get_state().format_version >= version) {
+      co_return Status();
+    }
+    CO_RETURN_IF_ERROR(check_nodes_support_format(membership, version, DownNodePolicy::kIgnore));
+    proto::ClusterCommand command;
+    command.mutable_activate_format()->set_format_version(version);
+    co_return co_await propose_cluster_command(context_.group, std::move(command));
   }
 
   // A generation starts with one replica. No write is acknowledged before all running nodes vote.
@@ -286,14 +283,13 @@ class Reconciliation {
     co_return Status();
   }
 
-  // The shards decide which volumes exist. Of several with one name, the newest keeps it. A shard
-  // that has lost a move has an older copy of the volume.
+  // The shards decide which volumes exist. Of several with one name, the newest keeps it.
   Task<Status> correct_directory() {
     std::map<std::string, VolumeLocation> locations;
     for (auto& [key, name] : std::views::reverse(volumes_)) {
       const auto& [id, last_operation, shard] = key;
       if (locations.contains(name)) {
-        name = fmt::format("{}.recovered-{}", name.substr(0, kMaxNamePrefixLength), id);
+        name = make_recovered_name(name, id);
         name += locations.contains(name) ? fmt::format("-{}", shard) : "";
         CO_RETURN_IF_ERROR(co_await rename_volume({id, shard}, name));
       }

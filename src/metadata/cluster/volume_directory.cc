@@ -284,6 +284,10 @@ void VolumeDirectory::finish_operation(const proto::ClusterCommand::FinishOperat
       if (!operation.has_abort_reason()) {
         add_volume(name, location);
       }
+    } else if (operation.has_renumbering()) {
+      if (!unchanged_volumes.contains(location.volume.value)) {
+        volumes_.at(name).volume = VolumeId(operation.renumbering().new_volume());
+      }
     } else if (request.has_move()) {
       if (!unchanged_volumes.contains(location.volume.value)) {
         VolumeLocation& moved = volumes_.at(name);

@@ -110,6 +110,12 @@ class VolumeDirectory {
   Status begin_operation(uint64_t index, const proto::ClusterCommand::BeginOperation& command,
                          uint32_t shard_count);
 
+  // Fails with kBusy, and has no effect, unless the volume has the command's location and no lock.
+  Status begin_renumbering(uint64_t index, const proto::ClusterCommand::BeginRenumbering& command);
+
+  // Skips the next `count` volume identifiers.
+  void reserve_identifiers(uint32_t count) { last_volume_ = last_volume_ + count; }
+
   // Both have no effect on a request that has ended. The first reason to abort is kept.
   void abort_operation(const proto::ClusterCommand::AbortOperation& command);
   void finish_operation(const proto::ClusterCommand::FinishOperation& command,

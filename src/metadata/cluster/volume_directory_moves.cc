@@ -43,6 +43,29 @@ Status VolumeDirectory::remove_shard(const proto::RemoveShardRequest& request,
   return {};
 }
 
+Status VolumeDirectory::begin_renumbering(uint64_t index,
+                                          const proto::ClusterCommand::BeginRenumbering& command) {
+  const VolumeLocation location = find_volume(command.name(), 0);
+  if (location.volume.value != command.location().volume() ||
+      location.shard.value != command.location().shard() || is_locked(command.name()) ||
+      operations_.size() >= kMaxOperationCount) {
+    return make_error(ErrorCode::kBusy, "volume '{}' has changed, or must wait for an operation",
+                      command.name());
+  }
+  proto::VolumeOperation operation;
+  operation.set_id(index);
+  operation.mutable_request()->set_request_id(command.request_id());
+  operation.mutable_request()->add_names(command.name());
+  *operation.add_locations() = command.location();
+  reserve_identifiers(1);
+  proto::RenumberVolumesRequest::Item& item = *operation.mutable_renumbering();
+  item.set_key(location.volume.value);
+  item.set_move_operation(command.move_operation());
+  item.set_new_volume(last_volume_.value);
+  add_operation(std::move(operation));
+  return {};
+}
+
 // A clone does not lock its source, but must find it in the shard that its operation names.
 Status VolumeDirectory::check_no_clone_of_moving_volume(
     const proto::ChangeVolumesRequest& request) const {
@@ -70,7 +93,7 @@ Status VolumeDirectory::check_move(const proto::ChangeVolumesRequest& request) c
   if (removed_shards_.contains(destination)) {
     return make_error(ErrorCode::kConflict, "shard {} has been removed", destination);
   }
-  // A shard holds one volume of each identifier.
+  // A shard holds one volume of each identifier. See repair_duplicate_volumes().
   std::map<VolumeId, std::string> names;
   for (const std::string& name : request.names()) {
     names.emplace(volumes_.at(name).volume, name);

@@ -2,7 +2,9 @@
 
 #include "metadata/recovery/cluster_summary.pb.h"
 #include "metadata/recovery/history_log.pb.h"
+#include "metadata/recovery/move_recovery.pb.h"
 #include "metadata/recovery/recovery.pb.h"
+#include "protocol/volume.pb.h"
 #include "rpc/method.h"
 
 namespace caldera::methods {
@@ -32,5 +34,10 @@ inline constexpr rpc::Method<proto::ParentLinks, proto::Empty> kSeverParents{708
 inline constexpr rpc::Method<proto::ParentLinks, proto::Empty> kRestoreParents{709};
 inline constexpr rpc::Method<proto::GetRecoverySourceRequest, proto::RecoverySourceIndex>
     kGetRecoverySource{710};
+// Release 0.4.0 lacks these.
+inline constexpr rpc::Method<proto::ListMovesRequest, proto::ListMovesResponse> kListMoves{711};
+inline constexpr rpc::Method<proto::RenumberVolumesRequest, proto::BatchResponse> kRenumberVolumes{
+    712};
+inline constexpr rpc::Method<proto::RestoreRedirectsRequest, proto::Empty> kRestoreRedirects{713};
 
 }  // namespace caldera::methods

@@ -5,6 +5,7 @@
 
 #include <tuple>
 
+#include "metadata/recovery/move_recovery.pb.h"
 #include "metadata/recovery/recovery.pb.h"
 #include "metadata/shard/attach_order.h"
 #include "metadata/shard/backup_states.h"
@@ -31,6 +32,12 @@ Result<proto::Empty> start_generation(ShardState& state,
 Result<proto::ParentLinks> restore_pins(ShardState& state, const proto::ParentLinks& request);
 Result<proto::Empty> sever_parents(ShardState& state, const proto::ParentLinks& request);
 Result<proto::Empty> restore_parents(ShardState& state, const proto::ParentLinks& request);
+
+// recovery_move_commands.cc
+Result<proto::BatchResponse> renumber_volumes(ShardState& state,
+                                              const proto::RenumberVolumesRequest& request);
+Result<proto::Empty> restore_redirects(ShardState& state,
+                                       const proto::RestoreRedirectsRequest& request);
 
 // session_commands.cc
 Result<proto::OpenSessionResponse> open_session(ShardState& state,
@@ -222,6 +229,8 @@ inline constexpr Command kStartGeneration{51, start_generation, kFormatVersion2}
 inline constexpr Command kRestorePins{52, restore_pins, kFormatVersion2};
 inline constexpr Command kSeverParents{53, sever_parents, kFormatVersion2};
 inline constexpr Command kRestoreParents{54, restore_parents, kFormatVersion3};
+inline constexpr Command kRenumberVolumes{55, renumber_volumes, kFormatVersion5};
+inline constexpr Command kRestoreRedirects{56, restore_redirects, kFormatVersion5};
 inline constexpr Command kRetainSources{60, retain_sources};
 inline constexpr Command kReleaseSources{61, release_sources};
 inline constexpr Command kCloseRequests{70, close_requests, kFormatVersion3};
@@ -273,12 +282,14 @@ inline constexpr std::tuple kAllCommands{
     kReleaseLease,
     kReleaseSources,
     kRenameVolumes,
+    kRenumberVolumes,
     kRepair,
     kResizeRanges,
     kResizeVolumes,
     kResolveSnapshots,
     kRestoreParents,
     kRestorePins,
+    kRestoreRedirects,
     kRetainSources,
     kRetireNodes,
     kRevokeClient,

@@ -10,6 +10,7 @@
 
 #include "metadata/shard/checkpoint.h"
 #include "metadata/shard/commands.h"
+#include "metadata/shard/move_records.h"
 #include "metadata/shard/mutations.h"
 #include "protocol/volume_move.h"
 
@@ -32,15 +33,6 @@ void notify_export_change(const ShardState& state) {
   }
 }
 
-std::vector<AttachmentId> list_attachments(const VolumeState& volume) {
-  std::vector<AttachmentId> attachments{volume.attachment};
-  for (const SnapshotState& snapshot : volume.snapshots) {
-    attachments.push_back(snapshot.attachment);
-  }
-  std::erase(attachments, AttachmentId());
-  return attachments;
-}
-
 Status check_movable(const ShardState& state, VolumeId id, uint64_t operation) {
   const VolumeState& volume = state.volumes.get(id);
   if (operation < state.min_export_operation || state.history.is_reclamation_suspended()) {
@@ -58,7 +50,7 @@ Status check_movable(const ShardState& state, VolumeId id, uint64_t operation) {
                       volume.snapshots.size(), kMaxMovedSnapshotCount);
   }
   size_t size = encode_volume_record(id, volume).ByteSizeLong();
-  for (const AttachmentId attachment : list_attachments(volume)) {
+  for (const AttachmentId attachment : volume.list_attachments()) {
     size += encode_attachment_record(attachment, state.attachments.get(attachment)).ByteSizeLong();
   }
   if (size > kMaxMovedRecordSize) {
@@ -129,7 +121,7 @@ class VolumeExport {
 
   // The holder resumes in the destination, under the next epoch.
   void export_attachments() {
-    for (const AttachmentId id : list_attachments(volume_)) {
+    for (const AttachmentId id : volume_.list_attachments()) {
       const bool was_held = state_.attachments.get(id).is_held;
       if (was_held) {
         revoke_lease(state_, id);
@@ -261,7 +253,9 @@ MapId import_maps(ShardState& state, const records::MovedVolume& moved) {
              .version = Version(map.version()),
              .destaged_version = Version(map.version())});
     modify_map(state, id);
-    if (state.history.is_reconciling()) {
+    // From version 5 on, a recovery also sends exports to shards that an earlier one has recovered.
+    if (state.format_version >= kFormatVersion5 ? state.history.is_reclamation_suspended()
+                                                : state.history.is_reconciling()) {
       rename_move_pin(state, id);
     }
     id = id + 1;
@@ -273,7 +267,8 @@ void import_volume(ShardState& state, const records::MovedVolume& moved) {
   records::VolumeRecord volume = moved.volume();
   const VolumeId id(volume.id());
   const records::MoveRecord* const previous = state.moves.find(id);
-  // The volume exists only if a recovery has returned the shard to an earlier stay of it.
+  // The volume exists only if a recovery has returned the shard to an earlier stay of it. That
+  // recovery renumbers the copy, and then repeats the import.
   if ((previous != nullptr && previous->operation() >= volume.last_operation()) ||
       volume.last_operation() < state.min_import_operation || state.volumes.contains(id)) {
     return;
@@ -289,23 +284,13 @@ void import_volume(ShardState& state, const records::MovedVolume& moved) {
     insert_attachment_record(state, attachment);
     state.moved_attachments.erase(AttachmentId(attachment.id()));
   }
-  records::MoveRecord move;
-  move.set_volume(id.value);
-  move.set_operation(volume.last_operation());
-  move.set_destination(state.shard.value);
-  state.moves.insert(id, std::move(move));
-  // The volume may return before this shard has logged the end of its export.
-  state.pending_exports.erase(id);
+  // If the pin of the previous export returns, the data depend on no other shard.
+  const bool has_returned_pin =
+      previous != nullptr && std::ranges::count(moved.maps(), previous->data_pin(),
+                                                &records::MovedVolume::Map::pin_owner) != 0;
+  record_volume_location(state, id, state.shard, volume.last_operation(),
+                         /*keeps_export=*/!has_returned_pin);
   notify_export_change(state);
-}
-
-// A recovery ends all attachments, and only a recovery sends the volume again.
-void remove_attachments(records::MovedVolume& moved) {
-  moved.clear_attachments();
-  moved.mutable_volume()->clear_attachment();
-  for (records::VolumeRecord::Snapshot& snapshot : *moved.mutable_volume()->mutable_snapshots()) {
-    snapshot.clear_attachment();
-  }
 }
 
 // Returns the confirmed exports whose data are still pinned, or the others.
@@ -313,7 +298,7 @@ std::vector<VolumeId> list_confirmed_exports(const ShardState& state, bool has_d
   std::vector<VolumeId> volumes;
   for (const auto& [id, move] : state.moves) {
     if (move->has_exported() && !move->is_pending() &&
-        (move->data_pin() == 0 || state.pins.contains(VolumeId(move->data_pin()))) == has_data) {
+        has_exported_data(state, *move) == has_data) {
       volumes.push_back(id);
     }
   }
@@ -352,7 +337,7 @@ Result<proto::Empty> confirm_exports(ShardState& state, const records::ConfirmEx
     }
   }
   for (const VolumeId id : list_confirmed_exports(state, /*has_data=*/false)) {
-    state.moves.get_mutable(id).clear_exported();
+    remove_export(state, id);
   }
   notify_export_change(state);
   return proto::Empty();
@@ -365,8 +350,10 @@ Result<proto::Empty> fence_moves(ShardState& state, const records::FenceMovesReq
   }
   state.min_export_operation = request.min_export_operation();
   for (const VolumeId id : list_confirmed_exports(state, /*has_data=*/true)) {
-    state.moves.get_mutable(id).set_is_pending(true);
-    state.pending_exports.insert(id);
+    if (!is_superseded_export(id)) {
+      state.moves.get_mutable(id).set_is_pending(true);
+      state.pending_exports.insert(id);
+    }
   }
   notify_export_change(state);
   return proto::Empty();

@@ -1,6 +1,7 @@
 // The read-only requests of a shard. Their contracts are in shard.proto and volume.proto.
 #pragma once
 
+#include "metadata/recovery/move_recovery.pb.h"
 #include "metadata/recovery/recovery.pb.h"
 #include "metadata/shard/shard_state.h"
 #include "protocol/snapshot_set.pb.h"
@@ -36,6 +37,9 @@ Result<proto::FindSnapshotSetResponse> find_snapshot_set(
 // recovery_queries.cc
 Result<proto::ListLinksResponse> list_links(const ShardState& state,
                                             const proto::ListLinksRequest& request,
+                                            size_t page_size);
+Result<proto::ListMovesResponse> list_moves(const ShardState& state,
+                                            const proto::ListMovesRequest& request,
                                             size_t page_size);
 Result<proto::RecoverySourceIndex> get_recovery_source(
     const ShardState& state, const proto::GetRecoverySourceRequest& request);

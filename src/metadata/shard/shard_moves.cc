@@ -3,6 +3,7 @@
 #include <utility>
 #include <vector>
 
+#include "metadata/shard/move_records.h"
 #include "metadata/shard/moved_volumes.h"
 #include "metadata/shard/shard.h"
 #include "protocol/volume_move.h"
@@ -21,6 +22,11 @@ Task<Result<proto::BatchResponse>> Shard::export_volumes(
 // The sender has format version 4, so the cluster has activated it.
 Task<Result<proto::Empty>> Shard::import_volumes(proto::shard_log::ImportVolumesRequest request) {
   CO_RETURN_IF_ERROR(co_await replica_.activate_format(kFormatVersion4));
+  // The lost states may have had later writes, and the recovery raises the version of each map,
+  // which a resuming gateway would take as proof that its unanswered commits were applied.
+  if (get_state().history.is_reconciling()) {
+    std::ranges::for_each(*request.mutable_volumes(), remove_attachments);
+  }
   co_return co_await replica_.propose(commands::kImportVolumes, request);
 }
 

@@ -13,6 +13,15 @@ const SnapshotState* VolumeState::find_snapshot(std::string_view snapshot_name) 
   return position == index.end() ? nullptr : &*position;
 }
 
+std::vector<AttachmentId> VolumeState::list_attachments() const {
+  std::vector<AttachmentId> attachments{attachment};
+  for (const SnapshotState& snapshot : snapshots) {
+    attachments.push_back(snapshot.attachment);
+  }
+  std::erase(attachments, AttachmentId());
+  return attachments;
+}
+
 SnapshotState& VolumeState::get_mutable_snapshot(std::string_view snapshot_name) {
   const SnapshotState* const snapshot = find_snapshot(snapshot_name);
   CALDERA_ASSERT(snapshot != nullptr);

@@ -42,6 +42,9 @@ struct VolumeState {
 
   const SnapshotState* find_snapshot(std::string_view snapshot_name) const;
 
+  // Includes those of the snapshots.
+  std::vector<AttachmentId> list_attachments() const;
+
   // The snapshot must exist, and the caller must not change its name.
   SnapshotState& get_mutable_snapshot(std::string_view snapshot_name);
 };
@@ -153,7 +156,7 @@ struct ShardTables {
   CopyOnWriteTable<VolumeId, PinState> pins;  // By clone.
   // Pins in other shards whose clone's map is gone.
   std::map<VolumeId, ShardId> pending_unpins;
-  // The last move of each volume that has entered or left the shard.
+  // The last move of each volume that has entered or left the shard. See move_records.h.
   CopyOnWriteTable<VolumeId, proto::shard_log::MoveRecord> moves;
   CopyOnWriteTable<AttachmentId, VolumeId> moved_attachments;  // Those that have left.
   uint64_t min_export_operation = 0;  // For both, see proto::shard_log::FenceMovesRequest.

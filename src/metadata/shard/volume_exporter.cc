@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "metadata/shard/move_methods.h"
+#include "metadata/shard/move_records.h"
 
 namespace caldera {
 namespace {
@@ -77,7 +78,11 @@ proto::shard_log::ImportVolumesRequest VolumeExporter::make_import_request(
     const proto::shard_log::MoveRecord& move = state_.moves.get(volume);
     if (move.destination() == destination.value && state_.is_drained(volume) &&
         size < kFullRequestSize) {
-      *request.add_volumes() = move.exported();
+      proto::shard_log::MovedVolume& moved = *request.add_volumes() = move.exported();
+      // The lost states may have had writes instead of this export, so its guests must restart.
+      if (state_.history.is_reconciling()) {
+        remove_attachments(moved);
+      }
       size += move.exported().ByteSizeLong();
     }
   }

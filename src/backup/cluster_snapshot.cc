@@ -1,6 +1,7 @@
 #include "backup/cluster_snapshot.h"
 
 #include "base/counters.h"
+#include "blockmap/movable_snapshot.h"
 #include "protocol/redirected_calls.h"
 #include "protocol/volume_methods.h"
 #include "runtime/retry.h"
@@ -14,7 +15,7 @@ struct LoadedSnapshot {
   format::Backup description;
   MapReference reference;
   MapReference origin;  // Unlike `reference`, it stays the same in a move between shards.
-  std::shared_ptr<MapView> view;
+  std::shared_ptr<MovableSnapshot> view;
 };
 
 // Returns the parts of `locations` within `extents`. Both ascend.
@@ -69,9 +70,8 @@ class ClusterSnapshot final : public SnapshotSource {
   Task<Result<std::vector<ComparedExtent>>> compare_blocks(BlockInterval blocks) override {
     co_await yield_to_loop();
     const auto permit = co_await acquire_lookup_window(blocks);
-    co_return co_await limit_duration(compare_views(base_ ? base_->view.get() : nullptr,
-                                                    *snapshot_.view, blocks.first_block,
-                                                    blocks.end_block));
+    co_return co_await limit_duration(snapshot_.view->compare_with(
+        base_ ? base_->view.get() : nullptr, blocks.first_block, blocks.end_block));
   }
 
   Task<Result<std::string>> read_blocks(std::vector<BlockInterval> extents) override {
@@ -166,18 +166,27 @@ class ClusterSnapshot final : public SnapshotSource {
     co_return snapshot;
   }
 
-  Task<Status> check_unchanged(const LoadedSnapshot& expected) {
-    CO_ASSIGN_OR_RETURN(const LoadedSnapshot current, co_await find_snapshot(expected.description));
-    if (current.origin != expected.origin) {
+  Task<Result<MapReference>> load_reference(format::Backup description, MapReference origin) {
+    CO_ASSIGN_OR_RETURN(const LoadedSnapshot current, co_await find_snapshot(description));
+    if (current.origin != origin) {
       co_return make_error(ErrorCode::kConflict, "{}@{} has moved to another map",
-                           current.description.volume_name(), current.description.snapshot_name());
+                           description.volume_name(), description.snapshot_name());
     }
+    co_return current.reference;
+  }
+
+  Task<Status> check_unchanged(const LoadedSnapshot& expected) {
+    CO_RETURN_IF_ERROR(co_await load_reference(expected.description, expected.origin));
     co_return Status();
   }
 
   Task<Status> load_view(LoadedSnapshot& snapshot) {
-    CO_ASSIGN_OR_RETURN(snapshot.view, co_await limit_duration(MapView::load_snapshot(
-                                           readers_.maps, snapshot.reference)));
+    MovableSnapshot::ReferenceLoader loader = [this, description = snapshot.description,
+                                               origin = snapshot.origin] {
+      return load_reference(description, origin);
+    };
+    CO_ASSIGN_OR_RETURN(snapshot.view, co_await limit_duration(MovableSnapshot::open_snapshot(
+                                           readers_.maps, std::move(loader))));
     co_return Status();
   }
 

@@ -13,7 +13,6 @@ constexpr Duration kDeletionCheckInterval = 5s;
 // Names are resolved once, so that a rename of a volume does not affect the export.
 struct LocatedSnapshot : ExportedSnapshot {
   Target target;
-  MapReference reference;  // A move between shards changes it, but not the identity.
 };
 
 Task<Result<LocatedSnapshot>> describe_snapshot(Context context, SnapshotName name, Target target) {
@@ -24,8 +23,7 @@ Task<Result<LocatedSnapshot>> describe_snapshot(Context context, SnapshotName na
   co_return LocatedSnapshot{{name,
                              {info.volume(), origin.map(), origin.version(), info.created_at_ms()},
                              info.size_bytes()},
-                            targets.front(),
-                            from_proto(info.reference())};
+                            targets.front()};
 }
 
 Task<Status> check_snapshot_exists(Context context, LocatedSnapshot expected) {
@@ -49,7 +47,7 @@ Task<Result<LocatedSnapshot>> locate_base(Context context, ExportedSnapshot base
   target.name = format_snapshot_name({target.name, base.name.snapshot});
   target.id.set_snapshot(base.name.snapshot);
   CO_ASSIGN_OR_RETURN(const auto current, co_await describe_snapshot(context, base.name, target));
-  co_return LocatedSnapshot{std::move(base), current.target, current.reference};
+  co_return LocatedSnapshot{std::move(base), current.target};
 }
 
 template <typename T>
@@ -59,10 +57,6 @@ Result<T> explain_missing_base(Result<T> result) {
         fmt::format("the base's snapshot no longer exists: {}; make a full backup", result.error());
   }
   return result;
-}
-
-Task<Result<MappedDisk>> load_disk(MapScanner& scanner, const LocatedSnapshot& snapshot) {
-  return scanner.load_version(snapshot.reference, snapshot.size_bytes);
 }
 
 class SnapshotExport {
@@ -112,9 +106,9 @@ class SnapshotExport {
     MapScanner scanner(steps_.renew_deadline());
     MappedDisk base;
     if (base_) {
-      CO_ASSIGN_OR_RETURN(base, co_await load_disk(scanner, *base_));
+      CO_ASSIGN_OR_RETURN(base, co_await scanner.load_target(base_->target));
     }
-    CO_ASSIGN_OR_RETURN(const MappedDisk disk, co_await load_disk(scanner, snapshot_));
+    CO_ASSIGN_OR_RETURN(const MappedDisk disk, co_await scanner.load_target(snapshot_.target));
     std::vector<ComparedRange> ranges;
     CO_RETURN_IF_ERROR(
         co_await MapScanner::compare_disks(base, disk, [&](const ComparedRange& range) {
@@ -136,18 +130,20 @@ class SnapshotExport {
       for (uint64_t offset = range.offset; offset < end; offset += kMaxTransferSize) {
         const uint64_t size = std::min(kMaxTransferSize, end - offset);
         CO_RETURN_IF_ERROR(co_await window.start_transfer(
-            size, copy_range(*disk.view, offset, size, write_order)));
+            size, copy_range(*disk.snapshot, offset, size, write_order)));
       }
     }
     CO_RETURN_IF_ERROR(co_await window.finish_transfers());
     co_return copied_bytes_;
   }
 
-  Task<Status> copy_range(MapView& view, uint64_t offset, uint64_t size, Semaphore& write_order) {
+  Task<Status> copy_range(MovableSnapshot& snapshot, uint64_t offset, uint64_t size,
+                          Semaphore& write_order) {
     std::optional<Result<BufferChain>> result;
     TaskScope read;
     read.spawn(store_result(
-        view.read_blocks(offset / kBlockSize, divide_round_up(offset + size, kBlockSize)), result));
+        snapshot.read_blocks(offset / kBlockSize, divide_round_up(offset + size, kBlockSize)),
+        result));
     const Semaphore::Permit permit = co_await write_order.acquire();
     co_await read.join();
     CO_ASSIGN_OR_RETURN(const BufferChain blocks, std::move(result).value());

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "management/targets.h"
-
 namespace caldera::management {
 namespace {
 
@@ -20,31 +18,43 @@ MapScanner::MapScanner(Context context)
 Task<Result<MappedDisk>> MapScanner::load_snapshot(SnapshotName name) {
   CO_ASSIGN_OR_RETURN(const Targets targets,
                       co_await resolve_snapshots(context_.renew_deadline(), {name}));
-  // A move between shards may replace the reference before it is loaded.
-  for (MapReference failed_reference;;) {
-    CO_ASSIGN_OR_RETURN(const auto snapshots,
-                        co_await get_snapshots(context_.renew_deadline(), targets));
-    const MapReference reference = from_proto(snapshots.front().reference());
-    Result<MappedDisk> disk = co_await load_version(reference, snapshots.front().size_bytes());
-    if (!has_error(disk, ErrorCode::kNotFound) ||
-        std::exchange(failed_reference, reference) == reference) {
-      co_return disk;
-    }
-  }
+  co_return co_await load_target(targets.front());
 }
 
-Task<Result<MappedDisk>> MapScanner::load_version(MapReference reference, uint64_t size_bytes) {
-  CO_ASSIGN_OR_RETURN(auto view, co_await MapView::load_snapshot(maps_, reference));
-  co_return MappedDisk{std::move(view), size_bytes};
+Task<Result<MappedDisk>> MapScanner::load_target(Target target) {
+  const Targets targets{std::move(target)};
+  CO_ASSIGN_OR_RETURN(const auto snapshots,
+                      co_await get_snapshots(context_.renew_deadline(), targets));
+  MovableSnapshot::ReferenceLoader loader = [this, targets, expected = snapshots.front()] {
+    return load_reference(targets, expected);
+  };
+  CO_ASSIGN_OR_RETURN(auto snapshot,
+                      co_await MovableSnapshot::open_snapshot(maps_, std::move(loader)));
+  co_return MappedDisk{std::move(snapshot), snapshots.front().size_bytes()};
+}
+
+Task<Result<MapReference>> MapScanner::load_reference(const Targets& target,
+                                                      proto::SnapshotInfo expected) {
+  const auto get_identity = [](const proto::SnapshotInfo& info) {
+    return std::pair(from_proto(info.has_origin() ? info.origin() : info.reference()),
+                     info.created_at_ms());
+  };
+  CO_ASSIGN_OR_RETURN(const auto snapshots,
+                      co_await get_snapshots(context_.renew_deadline(), target));
+  if (get_identity(snapshots.front()) != get_identity(expected)) {
+    co_return make_error(ErrorCode::kNotFound, "'{}' is now the name of a different snapshot",
+                         target.front().name);
+  }
+  co_return from_proto(snapshots.front().reference());
 }
 
 Task<Status> MapScanner::compare_disks(MappedDisk base, MappedDisk target,
                                        std::function<void(const ComparedRange&)> visit_range) {
   const uint64_t block_count = divide_round_up(target.size_bytes, kBlockSize);
   for (uint64_t block = 0; block < block_count; block += kStepBlockCount) {
-    CO_ASSIGN_OR_RETURN(const auto extents,
-                        co_await compare_views(base.view.get(), *target.view, block,
-                                               std::min(block + kStepBlockCount, block_count)));
+    CO_ASSIGN_OR_RETURN(const auto extents, co_await target.snapshot->compare_with(
+                                                base.snapshot.get(), block,
+                                                std::min(block + kStepBlockCount, block_count)));
     for (const ComparedExtent& extent : extents) {
       const uint64_t offset = extent.first_block * kBlockSize;
       const uint64_t end = std::min(extent.end_block * kBlockSize, target.size_bytes);

@@ -4,16 +4,17 @@
 #include <functional>
 #include <memory>
 
-#include "blockmap/map_difference.h"
+#include "blockmap/movable_snapshot.h"
 #include "management/context.h"
 #include "management/names.h"
+#include "management/targets.h"
 #include "protocol/volume.pb.h"
 
 namespace caldera::management {
 
 // A snapshot. It must not outlive the MapScanner that loaded it.
 struct MappedDisk {
-  std::shared_ptr<MapView> view;
+  std::shared_ptr<MovableSnapshot> snapshot;
   uint64_t size_bytes = 0;
 };
 
@@ -31,13 +32,16 @@ class MapScanner {
   explicit MapScanner(Context context);
 
   Task<Result<MappedDisk>> load_snapshot(SnapshotName name);
-  Task<Result<MappedDisk>> load_version(MapReference reference, uint64_t size_bytes);
+  Task<Result<MappedDisk>> load_target(Target target);
 
   // Passes ascending ranges that cover `target` to `visit_range`. An empty `base` stands for zeros.
   static Task<Status> compare_disks(MappedDisk base, MappedDisk target,
                                     std::function<void(const ComparedRange&)> visit_range);
 
  private:
+  // Fails with kNotFound unless `target` is still the snapshot that `expected` describes.
+  Task<Result<MapReference>> load_reference(const Targets& target, proto::SnapshotInfo expected);
+
   RenewableContext context_;
   ObjectIo io_;
   MapContext maps_;

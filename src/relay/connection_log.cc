@@ -16,6 +16,7 @@ constexpr uint64_t kLayoutVersion = 1;
 constexpr size_t kAreaSize = 512 * kMiB;
 constexpr size_t kHeaderSize = 4 * kKiB;
 constexpr size_t kMinCompactionSize = 128 * kKiB;
+constexpr size_t kMaxUnansweredRequestCount = WriteId::kSlotCount / 2;
 
 // The magic number of an answered request is replaced with the number of the batch of replies that
 // answers it. The request counts as answered once that batch is committed, so all marks of a batch
@@ -155,7 +156,11 @@ ssize_t ConnectionLog::receive_input(const FileDescriptor& socket, size_t max_si
   }
   update_state([](State&) {});
   const MutableByteSpan input = get_input();
-  CALDERA_ASSERT(input.size() + max_size <= kAreaSize);
+  // A request stays here for good if its client's duplicate cookies have hidden its reply.
+  if (input.size() + max_size > kAreaSize || request_offsets_.size() > kMaxUnansweredRequestCount) {
+    errno = ENOBUFS;
+    return -1;
+  }
   iovec range{input.data() + input.size(), max_size};
   mmsghdr& message = get_state().last_receive;
   message.msg_hdr = {.msg_iov = &range, .msg_iovlen = 1};

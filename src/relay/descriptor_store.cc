@@ -22,18 +22,30 @@ constexpr Duration kStartPollInterval = 2ms;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kRemovalCheckInterval = 1s;
 
+constexpr size_t kMaxPartSize = 252;  // The kernel's limit is 253 descriptors in a message.
+
+// Release 0.4.0 sets neither, and takes each message for a whole list.
+constexpr uint8_t kHasNextPartFlag = 1;
+constexpr uint8_t kAcceptsPartsFlag = 2;
+
+struct DescriptorList {
+  std::vector<FileDescriptor> descriptors;
+  bool accepts_parts = false;  // Its sender does.
+};
+
 struct Message {
-  char payload = 0;
+  uint8_t payload = 0;
   iovec range{&payload, 1};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(kMaxStoredDescriptorCount * sizeof(int))> control{};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(kMaxPartSize * sizeof(int))> control{};
   msghdr header{.msg_iov = &range,
                 .msg_iovlen = 1,
                 .msg_control = control.data(),
                 .msg_controllen = control.size()};
 };
 
-bool send_descriptors(const FileDescriptor& socket, std::span<const int> descriptors) {
+bool send_part(const FileDescriptor& socket, std::span<const int> descriptors, bool has_next_part) {
   Message message;
+  message.payload = kAcceptsPartsFlag | (has_next_part ? kHasNextPartFlag : 0);
   cmsghdr* const control = CMSG_FIRSTHDR(&message.header);
   control->cmsg_len = CMSG_LEN(descriptors.size_bytes());
   control->cmsg_level = SOL_SOCKET;
@@ -43,19 +55,45 @@ bool send_descriptors(const FileDescriptor& socket, std::span<const int> descrip
   return sendmsg(socket.get_value(), &message.header, MSG_NOSIGNAL | MSG_DONTWAIT) == 1;
 }
 
-Result<std::vector<FileDescriptor>> receive_descriptors(const FileDescriptor& socket) {
-  Message message;
-  if (TEMP_FAILURE_RETRY(recvmsg(socket.get_value(), &message.header, MSG_CMSG_CLOEXEC)) != 1) {
-    return make_error(ErrorCode::kUnavailable, "the descriptor store's connection has ended");
-  }
-  std::vector<FileDescriptor> descriptors;
-  if (const cmsghdr* control = CMSG_FIRSTHDR(&message.header)) {
-    const size_t count = (control->cmsg_len - CMSG_LEN(0)) / sizeof(int);
-    for (const int value : std::span(reinterpret_cast<const int*>(CMSG_DATA(control)), count)) {
-      descriptors.emplace_back(value);
+bool send_descriptors(const FileDescriptor& socket, std::span<const int> descriptors) {
+  for (; descriptors.size() > kMaxPartSize; descriptors = descriptors.subspan(kMaxPartSize)) {
+    if (!send_part(socket, descriptors.first(kMaxPartSize), /*has_next_part=*/true)) {
+      return false;
     }
   }
-  return descriptors;
+  return send_part(socket, descriptors, /*has_next_part=*/false);
+}
+
+Result<DescriptorList> receive_descriptors(const FileDescriptor& socket) {
+  for (DescriptorList list;;) {
+    Message message;
+    if (TEMP_FAILURE_RETRY(recvmsg(socket.get_value(), &message.header, MSG_CMSG_CLOEXEC)) != 1) {
+      return make_error(ErrorCode::kUnavailable, "the descriptor store's connection has ended");
+    }
+    if (const cmsghdr* control = CMSG_FIRSTHDR(&message.header)) {
+      const size_t count = (control->cmsg_len - CMSG_LEN(0)) / sizeof(int);
+      for (const int value : std::span(reinterpret_cast<const int*>(CMSG_DATA(control)), count)) {
+        list.descriptors.emplace_back(value);
+      }
+    }
+    if ((message.payload & kHasNextPartFlag) == 0) {
+      list.accepts_parts = (message.payload & kAcceptsPartsFlag) != 0;
+      return list;
+    }
+  }
+}
+
+// A relay connects to its store before it greets a client, unless it is of release 0.3.0.
+bool is_relay_serving_without_store(const Relay& relay, const FileDescriptor& listener) {
+  const Result<FileDescriptor> socket = connect_unix_socket(relay.get_socket_path(), 1s);
+  if (!socket) {
+    return false;
+  }
+  std::array<pollfd, 2> requests{{{.fd = listener.get_value(), .events = POLLIN},
+                                  {.fd = socket->get_value(), .events = POLLIN}}};
+  char greeting = 0;
+  return poll(requests.data(), requests.size(), kRemovalCheckInterval / 1ms) > 0 &&
+         requests[0].revents == 0 && recv(socket->get_value(), &greeting, 1, MSG_DONTWAIT) == 1;
 }
 
 Result<FileDescriptor> listen_on_path(const std::filesystem::path& path) {
@@ -82,6 +120,9 @@ Status run_descriptor_store(const Relay& relay) {
   while (is_present(path)) {
     pollfd request{.fd = listener.get_value(), .events = POLLIN};
     if (poll(&request, 1, kRemovalCheckInterval / 1ms) <= 0) {
+      if (is_relay_serving_without_store(relay, listener)) {
+        break;  // The guests reconnect once their sockets are closed.
+      }
       continue;
     }
     const FileDescriptor connection(accept4(listener.get_value(), nullptr, nullptr, SOCK_CLOEXEC));
@@ -90,8 +131,8 @@ Status run_descriptor_store(const Relay& relay) {
     if (!send_descriptors(connection, values)) {
       continue;
     }
-    while (auto received_descriptors = receive_descriptors(connection)) {
-      descriptors = *std::move(received_descriptors);
+    while (Result<DescriptorList> list = receive_descriptors(connection)) {
+      descriptors = std::move(list->descriptors);
     }
     if (descriptors.empty()) {
       break;
@@ -106,8 +147,8 @@ std::vector<FileDescriptor> DescriptorStoreClient::recover_descriptors() {
 
 void DescriptorStoreClient::store_descriptors(std::vector<int> descriptors) {
   descriptors_ = std::move(descriptors);
-  descriptors_.resize(std::min(descriptors_.size(), kMaxStoredDescriptorCount));
-  if (connection_ && !send_descriptors(*connection_, descriptors_)) {
+  const size_t count = std::min(descriptors_.size(), accepts_parts_ ? SIZE_MAX : kMaxPartSize);
+  if (connection_ && !send_descriptors(*connection_, std::span(descriptors_).first(count))) {
     shutdown(connection_->get_value(), SHUT_RDWR);  // The supervisor then connects again.
   }
 }
@@ -122,9 +163,10 @@ Task<> DescriptorStoreClient::start_store() {
 Result<std::vector<FileDescriptor>> DescriptorStoreClient::connect_to_store() {
   ASSIGN_OR_RETURN(FileDescriptor connection,
                    connect_unix_socket(relay_.get_descriptor_store_path(), kStoreTimeout));
-  ASSIGN_OR_RETURN(auto descriptors, receive_descriptors(connection));
+  ASSIGN_OR_RETURN(DescriptorList list, receive_descriptors(connection));
+  accepts_parts_ = list.accepts_parts;
   connection_ = std::make_shared<FileDescriptor>(std::move(connection));
-  return descriptors;
+  return std::move(list.descriptors);
 }
 
 Task<Status> DescriptorStoreClient::spawn_store() {

@@ -1,8 +1,8 @@
 // A relay's descriptor store is a second process that only holds copies of the relay's file
 // descriptors, so that the connections of its guests stay open when the relay is killed.
 //
-// Each message on the store's socket is one byte with all descriptors. The store sends one when a
-// relay connects, and the relay sends one after each change.
+// The store sends the list of all descriptors when a relay connects, and the relay sends it after
+// each change. Each message is one byte of flags, with a part of the list.
 #pragma once
 
 #include "relay/relay_files.h"
@@ -11,9 +11,8 @@
 
 namespace caldera::relay {
 
-inline constexpr size_t kMaxStoredDescriptorCount = 252;  // The kernel's limit is 253 in a message.
-
-// Runs the store. Returns when it has neither a relay nor descriptors, or its socket is deleted.
+// Runs the store. Returns when it has neither a relay nor descriptors, when a relay serves without
+// it, or when its socket is deleted.
 Status run_descriptor_store(const Relay& relay);
 
 // The relay's side. It starts the store, and replaces one that exits.
@@ -24,8 +23,8 @@ class DescriptorStoreClient {
   // Returns the descriptors that the previous relay has stored. Call it first.
   std::vector<FileDescriptor> recover_descriptors();
 
-  // Replaces the stored descriptors with the first kMaxStoredDescriptorCount of `descriptors`,
-  // which must stay open until the next call.
+  // Replaces the stored descriptors with `descriptors`, which must stay open until the next call.
+  // A store of release 0.4.0 gets only the first 252.
   void store_descriptors(std::vector<int> descriptors);
 
   // Resumes once a store is connected, or an attempt to start one has failed.
@@ -39,6 +38,7 @@ class DescriptorStoreClient {
   const Relay& relay_;
   uring::Ring& ring_;
   std::shared_ptr<FileDescriptor> connection_;
+  bool accepts_parts_ = false;  // The connected store does.
   std::vector<int> descriptors_;
   pid_t store_pid_ = 0;  // Of the last child process.
   WaitQueue attempt_finished_;

@@ -116,3 +116,12 @@ def test_idle_relay_sleeps_without_iowait(cluster):
     fields = wait_until(lambda: (directory / "syscall").read_text().split()[1:], "the relay sleeps")
     assert int(fields[3], 16) & IORING_ENTER_NO_IOWAIT
     assert client.read(0, 1) == b"\0"
+
+
+def test_more_connections_than_one_message_holds_survive_a_restart(cluster):
+    uri = attach_through_relay(cluster, "vm", "--read-only")
+    clients = [Client(uri) for _ in range(260)]
+
+    restart_relay(cluster)
+
+    assert [client.read(0, 1) for client in clients] == len(clients) * [b"\0"]

@@ -168,3 +168,14 @@ def test_guest_does_not_start_with_displaced_settings_before_finalization(old_cl
     subprocess.run(["qemu-io", "-f", "raw", *writes, "--cmd=aio_flush", libvirt_uri], check=True)
     for offset in range(0, MIB, 65536):
         assert reader.read(offset, 512) == b"\7" * 512
+
+
+def test_guest_continues_after_the_return_of_its_relay(old_cluster):
+    with run_guest(attach_for_qemu(old_cluster)) as guest:
+        assert "wrote" in write_pattern(guest, 1)
+        Cluster(old_cluster.directory).run("relay", "restart")
+        assert "wrote" in write_pattern(guest, 2)
+
+        restart_relay(old_cluster)
+
+        assert "wrote" in write_pattern(guest, 3)

@@ -50,6 +50,31 @@ install_packages_without_services() (
   install_packages "$@"
 )
 
+# Usage: extract_guest_package NAME [PACKAGE]
+# Extracts PACKAGE (default: NAME) to build/guest-packages/NAME, for a guest of the tests.
+extract_guest_package() {
+  local directory=build/guest-packages/$1 download_directory
+  [[ ! -d $directory ]] || return 0
+  mkdir -p build/guest-packages
+  download_directory=$(mktemp -d "$directory.XXXXXX")
+  (cd "$download_directory" && apt-get -q download "${2:-$1}" && dpkg-deb -x ./*.deb root)
+  if [[ -d $download_directory/root/lib/modules ]]; then
+    /sbin/depmod -b "$download_directory/root" "$(ls "$download_directory/root/lib/modules")"
+  fi
+  mv "$download_directory/root" "$directory"
+  rm -r "$download_directory"
+}
+
+# Installed, they would change this machine's kernel, and make it assemble arrays.
+extract_guest_packages() {
+  local kernel=linux-image-6.12-cloud-amd64 apt=(apt-get -q)
+  [[ ! -d build/guest-packages/$kernel ]] || return 0
+  ((EUID == 0)) || apt=(sudo "${apt[@]}")
+  "${apt[@]}" update
+  extract_guest_package mdadm
+  extract_guest_package "$kernel" "$(apt-cache depends "$kernel" | awk '/Depends: linux-image/ { print $2 }')"
+}
+
 install_build_packages() {
   install_packages ccache clang-19 cmake lld-19 ninja-build protobuf-compiler \
     libabsl-dev libboost1.81-dev libcli11-dev libcurl4-openssl-dev libfmt-dev libgmock-dev \

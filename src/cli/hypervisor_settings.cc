@@ -4,6 +4,7 @@
 
 #include "cli/terminal.h"
 #include "nbd/wire.h"
+#include "protocol/client_tag.h"
 #include "protocol/volume_serial.h"
 #include "relay/host.h"
 #include "relay/online_resize.h"
@@ -77,7 +78,7 @@ std::string format_libvirt_disk(const relay::RelayEndpoint& endpoint, size_t ind
 
 Status validate_relay_uri(const std::string& text, const std::string& authority_certificate) {
   ASSIGN_OR_RETURN(const nbd::Uri uri, nbd::parse_uri(text));
-  RETURN_IF_ERROR(relay::Relay::from_uri(uri, /*is_read_only=*/false));
+  RETURN_IF_ERROR(parse_export_name(uri.export_name));
   if (uri.uses_tls && !rpc::create_client_tls_starter(authority_certificate)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "an nbds:// URI needs --authority with the cluster's authority.crt");
@@ -92,7 +93,7 @@ Result<std::vector<HypervisorDisk>> query_disks(const std::vector<std::string>& 
   }
   std::vector<HypervisorDisk> disks;
   for (const std::string& uri : uris) {
-    HypervisorDisk& disk = disks.emplace_back(HypervisorDisk{uri});
+    HypervisorDisk& disk = disks.emplace_back(HypervisorDisk{.uri = uri, .is_new_client = false});
     if (const auto info = relay::query_export(uri, authority_certificate, kQueryTimeout)) {
       disk.is_read_only = (info->descriptor.flags & nbd::kExportReadOnly) != 0;
       disk.serial = is_volume_serial(info->serial) ? info->serial : "";
@@ -153,6 +154,11 @@ Status HypervisorSettings::start_relays_and_print(const std::vector<HypervisorDi
     ASSIGN_OR_RETURN(const auto relay, relay::Relay::from_uri(uri, disk.is_read_only));
     ASSIGN_OR_RETURN(auto endpoint,
                      add_uri_to_relay(relay, disk.uri, authority_certificate, socket_owner_));
+    // No host has earlier settings for a new attachment. Those with its path are another cluster's.
+    ASSIGN_OR_RETURN(const ExportName export_name, parse_export_name(uri.export_name));
+    if (!disk.is_new_client || get_client_number(export_name.client) != ClientId()) {
+      RETURN_IF_ERROR(link_older_socket_path(relay, uri, disk.is_read_only));
+    }
     if (!disk.failover_addresses.empty()) {
       relay.store_known_gateways(disk.failover_addresses);
     }

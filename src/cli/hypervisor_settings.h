@@ -27,6 +27,7 @@ struct HypervisorDisk {
   bool is_read_only = false;
   std::string serial;                           // May be empty.
   std::vector<std::string> failover_addresses;  // In case the URI's gateway is down.
+  bool is_new_client = true;                    // No other host has received `uri`.
 };
 
 // Asks the gateway of each URI, and prints a notice for one that does not answer.

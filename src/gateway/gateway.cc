@@ -3,8 +3,10 @@
 #include "base/log.h"
 #include "chunk/storage_link_monitor.h"
 #include "gateway/group_forwarding.h"
+#include "nbd/refusal.h"
 #include "protocol/client_tag.h"
 #include "protocol/gateway_group.h"
+#include "protocol/volume_serial.h"
 
 namespace caldera {
 namespace {
@@ -29,6 +31,16 @@ Task<OpenedDevice> take_or_open_device(std::optional<OpenedDevice>& device,
     co_return *std::exchange(device, std::nullopt);
   }
   co_return co_await open_device(std::move(export_name));
+}
+
+Task<OpenedDevice> tag_refusal(const ClusterClient& cluster, Task<OpenedDevice> open_device) {
+  OpenedDevice device = co_await std::move(open_device);
+  if ((has_error(device, ErrorCode::kPermissionDenied) || has_error(device, ErrorCode::kFenced)) &&
+      !cluster.get_cluster_uuid().empty()) {
+    device.error().message = nbd::append_cluster_tag(
+        device.error().message, format_cluster_tag(cluster.get_cluster_uuid()));
+  }
+  co_return device;
 }
 
 }  // namespace
@@ -105,7 +117,9 @@ Task<> Gateway::stop() {
 }
 
 Task<> Gateway::serve_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake) {
-  const nbd::DeviceOpener opener = std::bind_front(&Gateway::open_device, this);
+  const nbd::DeviceOpener opener = [this](std::string export_name) {
+    return tag_refusal(cluster_, open_device(std::move(export_name)));
+  };
   std::optional<OpenedDevice> first_device;
   if (!options_.group.name.empty()) {
     first_device = co_await forward_to_holder(client_network_, cluster_, storage_probe_, options_,

@@ -22,7 +22,7 @@ struct ExportInfo {
   ExportDescriptor descriptor{};
   std::string description;
   std::optional<Route> route;
-  std::string serial;  // Only from query_export().
+  std::string serial;  // Empty unless the handshake has requested it.
 };
 
 // A connection to any NBD server, with any number of requests in flight. It does not reconnect.

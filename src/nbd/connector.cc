@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "nbd/client_negotiation.h"
+#include "nbd/refusal.h"
 #include "runtime/backoff.h"
 
 namespace caldera::nbd {
@@ -24,6 +25,9 @@ constexpr Duration kFirstConnectionStartDelay = 2s;
 constexpr Duration kReconnectionStartDelay = 700ms;
 constexpr Duration kFailoverStartDelay = 300ms;
 
+// No gateway has an export with this name.
+constexpr std::string_view kUnknownExportName = "caldera-probe";
+
 Task<Status> select_allocation_context(Stream& stream, std::string export_name) {
   CO_RETURN_IF_ERROR(co_await negotiate_option(stream, Option::kStructuredReply, {}));
   std::string payload;
@@ -39,6 +43,7 @@ Task<Status> select_allocation_context(Stream& stream, std::string export_name) 
 
 struct Connector::Race {
   Instant deadline;
+  size_t address_count = 0;
   std::optional<Result<Connection>> result;
   size_t failed_address_count = 0;
   size_t expired_address_count = 0;
@@ -117,7 +122,7 @@ std::vector<std::string> Connector::list_addresses() const {
 Task<Result<Connector::Connection>> Connector::race_addresses(std::vector<std::string> addresses,
                                                               Duration start_delay,
                                                               Instant deadline) {
-  Race race{.deadline = deadline};
+  Race race{.deadline = deadline, .address_count = addresses.size()};
   TaskScope attempts;
   for (size_t index = 0; index < addresses.size() && !race.result; ++index) {
     const size_t failure_count = race.failed_address_count;
@@ -153,9 +158,17 @@ Task<> Connector::repeat_attempts(std::string address, Race& race) {
       retry_delay =
           is_uri_address ? std::min(retry_delay, kMaxUnansweredConnectDelay) : retry_delay;
     }
-    // A learned address may belong to another cluster by now, whose refusal means nothing.
-    if (connection ||
-        (connection.error().detail == kRefusedByPolicy && (is_uri_address || address == holder_))) {
+    race.failed_address_count += !connection && attempt_count == 1 ? 1 : 0;
+    // Any address may belong to another cluster by now, whose refusal means nothing. One from an
+    // unknown cluster counts only if no other gateway has accepted the export either.
+    const RefusalSource source =
+        connection ? RefusalSource::kNone
+                   : classify_refusal(connection.error(), gateways_ ? gateways_->cluster_tag : "");
+    const bool is_revoked =
+        source == RefusalSource::kOwnCluster ||
+        (source == RefusalSource::kUnknown && race.failed_address_count == race.address_count);
+    // A peer that has left the group refuses valid exports too.
+    if (connection || (is_revoked && (is_uri_address || address == holder_))) {
       if (!race.result) {
         race.result = connection
                           ? std::move(connection)
@@ -172,7 +185,6 @@ Task<> Connector::repeat_attempts(std::string address, Race& race) {
       log_warning("NBD server not verified", {{"server", address}, {"error", error}});
     }
     address_index_ += is_uri_address ? 1 : 0;
-    race.failed_address_count += attempt_count == 1 ? 1 : 0;
     race.changed.notify_all();
     co_await sleep_until(std::min(start_time + retry_delay, race.deadline));
   }
@@ -202,7 +214,8 @@ Task<Result<Connector::Connection>> Connector::open_export(std::unique_ptr<Strea
   auto client = co_await run_handshake_step(
       Client::open_export(std::move(stream), {.export_name = uri_.export_name,
                                               .is_liveness_requested = true,
-                                              .is_route_requested = gateways_.has_value()}),
+                                              .is_route_requested = gateways_.has_value(),
+                                              .is_serial_requested = gateways_.has_value()}),
       open_timeout_);
   if (has_error(client, ErrorCode::kTimeout)) {
     open_timeout_ = std::min(2 * open_timeout_, kMaxOpenTimeout);
@@ -210,8 +223,36 @@ Task<Result<Connector::Connection>> Connector::open_export(std::unique_ptr<Strea
   CO_ASSIGN_OR_RETURN(std::shared_ptr<Client> opened_client, std::move(client));
   open_timeout_ = kMinOpenTimeout;
   Connection connection{std::move(opened_client), std::move(address)};
+  // Only a gateway sends either, and it accepts only a secret of its own cluster.
+  if (gateways_ && !connection.get_route() && connection.client->get_info().serial.empty()) {
+    CO_RETURN_IF_ERROR(co_await run_handshake_step(check_rejects_unknown_export(connection.address),
+                                                   kMinOpenTimeout));
+  }
+  learn_cluster_tag(connection);
   learn_route(connection);
   co_return connection;
+}
+
+// A server that accepts every export name, as nbdkit does, serves another disk than the URI's.
+Task<Status> Connector::check_rejects_unknown_export(std::string address) {
+  CO_ASSIGN_OR_RETURN(auto stream, co_await open_stream(address));
+  const auto client = co_await Client::open_export(
+      std::move(stream),
+      {.export_name = std::string(kUnknownExportName), .pending_option = Option::kInfo});
+  if (client) {
+    co_return make_error(ErrorCode::kPermissionDenied,
+                         "{} is no gateway: it accepts the export name {:?}", address,
+                         kUnknownExportName);
+  }
+  co_return has_error(client, ErrorCode::kNotFound) ? Status() : std::unexpected(client.error());
+}
+
+void Connector::learn_cluster_tag(const Connection& connection) {
+  const std::string tag = extract_cluster_tag(connection.client->get_info().serial);
+  if (gateways_ && !tag.empty() && std::exchange(gateways_->cluster_tag, tag) != tag &&
+      gateways_->store_cluster_tag) {
+    gateways_->store_cluster_tag(tag);
+  }
 }
 
 void Connector::learn_route(const Connection& connection) {

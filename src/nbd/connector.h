@@ -14,6 +14,8 @@ namespace caldera::nbd {
 struct KnownGateways {
   std::vector<std::string> addresses;
   std::function<void(const std::vector<std::string>&)> store_addresses;  // May be null.
+  std::string cluster_tag;                                               // See nbd/refusal.h.
+  std::function<void(const std::string&)> store_cluster_tag;             // May be null.
 };
 
 template <typename T>
@@ -74,6 +76,8 @@ class Connector {
   Task<> repeat_attempts(std::string address, Race& race);
   Task<Result<std::unique_ptr<Stream>>> open_stream(std::string address);
   Task<Result<Connection>> open_export(std::unique_ptr<Stream> stream, std::string address);
+  Task<Status> check_rejects_unknown_export(std::string address);
+  void learn_cluster_tag(const Connection& connection);
   void learn_route(const Connection& connection);
 
   Network& network_;

@@ -2,8 +2,10 @@
 
 #include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/wait.h>
 
 #include "base/log.h"
+#include "os/process.h"
 #include "relay/mapped_device.h"
 
 namespace caldera::relay {
@@ -14,6 +16,16 @@ constexpr Duration kCheckInterval = 500ms;
 bool is_open_device(const GuestRecord& guest) { return guest.is_device() && !guest.is_closed; }
 
 }  // namespace
+
+Status run_device_resize(const Relay& relay, const std::string& export_name, uint64_t size_bytes) {
+  const std::optional<KernelDevice> device = find_kernel_device(relay, export_name);
+  if (!device) {
+    return make_error(ErrorCode::kNotFound, "relay {} has no device with export name {:?}",
+                      relay.name, export_name);
+  }
+  ASSIGN_OR_RETURN(const uint64_t current_size_bytes, device->read_size());
+  return current_size_bytes < size_bytes ? device->set_size(size_bytes) : Status();
+}
 
 void DeviceSupervisor::ensure_running() {
   if (task_.empty() && std::ranges::any_of(server_.get_guests(), is_open_device)) {
@@ -43,19 +55,31 @@ Task<> DeviceSupervisor::supervise_devices() {
   } while (std::ranges::any_of(server_.get_guests(), is_open_device));
 }
 
-// The kernel creates the device after the handshake, so it may not exist yet.
+// The kernel creates the device after the handshake, so it may not exist yet. A thread would not
+// do for the resize: after a SIGKILL, it would keep the next relay from serving the requests.
 Status DeviceSupervisor::grow_device(const GuestRecord& guest, DeviceState& state) {
-  if (guest.size_bytes <= state.size_bytes) {
+  if (is_resize_running() || guest.size_bytes <= state.size_bytes) {
     return {};
   }
   if (const std::optional<KernelDevice> device = find_kernel_device(relay_, guest.export_name)) {
-    ASSIGN_OR_RETURN(const uint64_t size_bytes, device->read_size());
-    if (size_bytes < guest.size_bytes) {
-      RETURN_IF_ERROR(device->set_size(guest.size_bytes));
+    ASSIGN_OR_RETURN(state.size_bytes, device->read_size());
+    if (state.size_bytes < guest.size_bytes) {
+      ASSIGN_OR_RETURN(
+          const ProcessHandle process,
+          ProcessHandle::spawn({"/proc/self/exe", "relay", "resize", relay_.name, guest.export_name,
+                                "--size", std::to_string(guest.size_bytes)},
+                               relay_.get_log_path()));
+      resize_pid_ = process.get_pid();
     }
-    state.size_bytes = guest.size_bytes;
   }
   return {};
+}
+
+bool DeviceSupervisor::is_resize_running() {
+  if (resize_pid_ != 0 && waitpid(resize_pid_, nullptr, WNOHANG) != 0) {
+    resize_pid_ = 0;
+  }
+  return resize_pid_ != 0;
 }
 
 // The instance stays the same, so the volume keeps its owner. The kernel resends each unanswered

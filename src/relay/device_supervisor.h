@@ -6,6 +6,9 @@
 
 namespace caldera::relay {
 
+// The child process with which a DeviceSupervisor calls KernelDevice::set_size().
+Status run_device_resize(const Relay& relay, const std::string& export_name, uint64_t size_bytes);
+
 // Acts for the mapped devices among the guests of a relay, which have no process that could: it
 // replaces a lost connection, grows a device with its volume, and reports the removal of one.
 class DeviceSupervisor {
@@ -27,11 +30,13 @@ class DeviceSupervisor {
 
   Task<> supervise_devices();
   Status grow_device(const GuestRecord& guest, DeviceState& state);
+  bool is_resize_running();
   Status restore_connection(const GuestRecord& guest);
 
   const Relay& relay_;
   RelayServer& server_;
   ConnectionResumer resume_connection_;
+  pid_t resize_pid_ = 0;  // Of a child process that has not been reaped.
   TaskScope task_;
 };
 

@@ -19,11 +19,11 @@ Result<std::string> run_virsh(std::vector<std::string> arguments) {
   return run_program(arguments);
 }
 
-// Returns the domain's XML, with the socket of `relay` in place of the link to it.
+// Returns the domain's XML, with the socket of `relay` in place of the links to it.
 Result<std::string> dump_domain(const std::string& uuid, const Relay& relay) {
   ASSIGN_OR_RETURN(std::string xml, run_virsh({"dumpxml", "--domain", uuid}));
-  if (const std::string link_path = relay.find_volume_link(); !link_path.empty()) {
-    boost::replace_all(xml, link_path, relay.get_socket_path().string());
+  for (const std::filesystem::path& link : relay.list_socket_links()) {
+    boost::replace_all(xml, link.string(), relay.get_socket_path().string());
   }
   return xml;
 }

@@ -7,8 +7,11 @@
 #include <netlink/genl/genl.h>
 
 #include <charconv>
+#include <csignal>
+#include <sstream>
 #include <thread>
 
+#include "base/scope_exit.h"
 #include "nbd/wire.h"
 #include "os/files.h"
 #include "relay/host.h"
@@ -18,13 +21,17 @@ namespace {
 
 constexpr std::string_view kDeviceNamePrefix = "nbd";
 constexpr uint64_t kSectorSize = 512;
-constexpr Duration kRemovalPollInterval = 10ms;
+constexpr Duration kRemovalRetryDelay = 100ms;
 
 // The kernel has no value for an unlimited wait.
 constexpr uint64_t kReconnectionTimeoutSeconds = std::chrono::years(100) / 1s;
 
-// Holds a full queue of requests of the default maximum size. A send that blocks delays its
-// submitter, and before Linux 6.14 a signal during one can break the connection.
+// The default of Linux 6.1. With the larger one of later kernels, a full queue of waiting writes
+// would exceed both the send buffer and the relay's memory limit, behind which it sees no read.
+constexpr size_t kMaxRequestSize = 128 * kKiB;
+
+// Holds a full queue of requests of that size. A send that blocks delays its submitter and a
+// disconnection, and before Linux 6.14 a signal during one can break the connection.
 constexpr int kSendBufferSize = 32 * kMiB;
 
 std::string format_device_name(uint32_t index) {
@@ -36,6 +43,16 @@ std::string read_attribute(const std::string& device_name, const char* attribute
   const std::string text =
       read_file(fmt::format("/sys/block/{}/{}", device_name, attribute)).value_or("");
   return text.substr(0, text.find('\n'));
+}
+
+Status limit_request_size(uint32_t index) {
+  const std::filesystem::path path =
+      fmt::format("/sys/block/{}/queue/max_sectors_kb", format_device_name(index));
+  ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_WRONLY));
+  if (dprintf(file.get_value(), "%zu\n", kMaxRequestSize / kKiB) < 0) {
+    return make_file_error("write", path);
+  }
+  return {};
 }
 
 template <typename Number>
@@ -124,6 +141,8 @@ Status load_nbd_driver() {
 }
 
 // An acknowledged write is durable, so the device has no write cache, and gets no flushes.
+// The kernel announces a device before it shows the backend, by which the package's udev rule
+// recognizes it. So the device is empty until then.
 Result<KernelDevice> KernelDevice::create(std::string backend, const FileDescriptor& socket,
                                           uint64_t size_bytes, bool is_read_only) {
   const uint64_t flags =
@@ -133,7 +152,7 @@ Result<KernelDevice> KernelDevice::create(std::string backend, const FileDescrip
   RETURN_IF_ERROR(Request(NBD_CMD_CONNECT)
                       .add_backend(backend)
                       .add_socket(socket)
-                      .add_number(NBD_ATTR_SIZE_BYTES, size_bytes)
+                      .add_number(NBD_ATTR_SIZE_BYTES, uint64_t{0})
                       .add_number(NBD_ATTR_BLOCK_SIZE_BYTES, kSectorSize)
                       .add_number(NBD_ATTR_SERVER_FLAGS, flags)
                       .add_number(NBD_ATTR_TIMEOUT, uint64_t{0})
@@ -144,19 +163,38 @@ Result<KernelDevice> KernelDevice::create(std::string backend, const FileDescrip
     std::ignore = Request(NBD_CMD_DISCONNECT).add_number(NBD_ATTR_INDEX, index).send_message("");
     return make_error(ErrorCode::kUnsupported, "a mapped device needs Linux 5.14, and /sys");
   }
+  Status status = limit_request_size(index);
+  if (status) {
+    status = device.set_size(size_bytes);
+  }
+  if (!status) {
+    std::ignore = device.disconnect();
+    return std::unexpected(status.error());
+  }
   return device;
 }
 
 std::optional<KernelDevice> KernelDevice::find_by_backend(const std::string& backend) {
+  const std::vector<KernelDevice> devices = list_by_backend_prefix(backend);
+  const auto device = std::ranges::find(devices, backend, &KernelDevice::backend_);
+  return device == devices.end() ? std::nullopt : std::optional(*device);
+}
+
+std::vector<KernelDevice> KernelDevice::list_by_backend_prefix(std::string_view prefix) {
+  std::vector<KernelDevice> devices;
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator("/sys/block", error)) {
     const std::string name = entry.path().filename();
-    if (name.starts_with(kDeviceNamePrefix) && read_attribute(name, "backend") == backend) {
-      return parse_number<uint32_t>(name.substr(kDeviceNamePrefix.size()))
-          .transform([&](uint32_t index) { return KernelDevice(index, backend); });
+    if (!name.starts_with(kDeviceNamePrefix)) {
+      continue;
+    }
+    const auto index = parse_number<uint32_t>(name.substr(kDeviceNamePrefix.size()));
+    if (std::string backend = read_attribute(name, "backend");
+        index && backend.starts_with(prefix)) {
+      devices.push_back(KernelDevice(*index, std::move(backend)));
     }
   }
-  return std::nullopt;
+  return devices;
 }
 
 bool KernelDevice::has_backend(const std::filesystem::path& path) {
@@ -180,6 +218,21 @@ Result<uint64_t> KernelDevice::read_size() const {
   return *sector_count * kSectorSize;
 }
 
+std::optional<std::string> KernelDevice::read_pending_request_state() const {
+  // Indexes of fields in the attribute "stat". The others include times that grow during a wait.
+  constexpr size_t kReadCountIndex = 0;
+  constexpr size_t kWriteCountIndex = 4;
+  constexpr size_t kInFlightCountIndex = 8;
+  constexpr size_t kDiscardCountIndex = 11;
+  std::istringstream text(read_attribute(format_device_name(index_), "stat"));
+  const std::vector<std::string> fields(std::istream_iterator<std::string>(text), {});
+  if (fields.size() <= kDiscardCountIndex || fields[kInFlightCountIndex] == "0") {
+    return std::nullopt;
+  }
+  return fmt::format("{} {} {} {}", fields[kReadCountIndex], fields[kWriteCountIndex],
+                     fields[kDiscardCountIndex], fields[kInFlightCountIndex]);
+}
+
 Status KernelDevice::set_size(uint64_t size_bytes) const {
   return make_request(NBD_CMD_RECONFIGURE)
       .add_number(NBD_ATTR_SIZE_BYTES, size_bytes)
@@ -192,22 +245,36 @@ Status KernelDevice::replace_socket(const FileDescriptor& socket) const {
       .send_message("reconnect " + get_path().string());
 }
 
-// Only the kernel knows whether a device is open: O_EXCL detects a mount, but not QEMU. So the
-// device is told to remove itself at its last close, and is then opened and closed.
 Status KernelDevice::remove_if_unused(Duration timeout) const {
+  for (const auto deadline = std::chrono::steady_clock::now() + timeout;;) {
+    // Its error may only mean that the last close has just disconnected the device.
+    const Status status = try_remove();
+    if (is_present()) {
+      std::this_thread::sleep_for(kRemovalRetryDelay);
+    }
+    if (!is_present()) {
+      return {};
+    }
+    if (std::chrono::steady_clock::now() >= deadline) {
+      RETURN_IF_ERROR(status);
+      return make_error(ErrorCode::kConflict, "{} is in use", get_path().string());
+    }
+  }
+}
+
+// Only the kernel knows whether a device is open: O_EXCL detects a mount, but not QEMU. So the
+// device is told to remove itself at its last close, and is then opened and closed. That setting
+// must not outlive this process.
+Status KernelDevice::try_remove() const {
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_BLOCK, &all_signals, &previous_signals);
+  const ScopeExit restore_signals(
+      [&] { pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr); });
   RETURN_IF_ERROR(set_removal_at_last_close(true));
   std::ignore = open_file(get_path(), O_RDONLY);
-  for (Duration elapsed{}; is_present() && elapsed < timeout; elapsed += kRemovalPollInterval) {
-    std::this_thread::sleep_for(kRemovalPollInterval);
-  }
-  if (!is_present()) {
-    return {};
-  }
-  // This fails if the last close has just disconnected the device.
-  if (const Status status = set_removal_at_last_close(false); !status) {
-    return is_present() ? status : Status();
-  }
-  return make_error(ErrorCode::kConflict, "{} is in use", get_path().string());
+  return is_present() ? set_removal_at_last_close(false) : Status();
 }
 
 Status KernelDevice::disconnect() const {

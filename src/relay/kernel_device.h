@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/file_descriptor.h"
 #include "runtime/clock.h"
@@ -24,6 +25,8 @@ class KernelDevice {
 
   static std::optional<KernelDevice> find_by_backend(const std::string& backend);
 
+  static std::vector<KernelDevice> list_by_backend_prefix(std::string_view prefix);
+
   // Whether `path`, such as /dev/nbd3, has the backend of any program.
   static bool has_backend(const std::filesystem::path& path);
 
@@ -31,6 +34,12 @@ class KernelDevice {
   bool is_present() const;
   Result<uint64_t> read_size() const;
 
+  // Returns a value that changes whenever a request starts or ends, or nullopt if none is in
+  // flight.
+  std::optional<std::string> read_pending_request_state() const;
+
+  // Linux 6.12 first waits for the requests in flight, uninterruptibly, and meanwhile blocks all
+  // other changes of NBD devices. So the process that serves those requests must not call it.
   Status set_size(uint64_t size_bytes) const;
 
   // Closes the kernel's copy of `socket` if it has not yet noticed the loss of the previous one.
@@ -48,6 +57,7 @@ class KernelDevice {
 
   KernelDevice(uint32_t index, std::string backend) : index_(index), backend_(std::move(backend)) {}
 
+  Status try_remove() const;
   Request make_request(uint8_t command) const;
   Status set_removal_at_last_close(bool is_enabled) const;
 

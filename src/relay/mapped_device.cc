@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "nbd/client_negotiation.h"
+#include "nbd/refusal.h"
 #include "os/files.h"
 #include "protocol/client_tag.h"
 #include "relay/json.h"
@@ -17,10 +18,9 @@ namespace caldera::relay {
 namespace {
 
 constexpr const char* kLinkDirectory = "/dev/caldera";
+constexpr std::string_view kBackendPrefix = "caldera:";  // Also in the package's udev rule.
 constexpr Duration kSizePollInterval = 20ms;
 constexpr Duration kQueryRetryDelay = 200ms;
-// udev opens a device after each of its changes, and after each close by a writer.
-constexpr Duration kLastCloseTimeout = 5s;
 
 struct RelayConnection {
   FileDescriptor socket;
@@ -35,15 +35,16 @@ std::filesystem::path get_record_path(const std::string& name) {
 }
 
 // Each device has its own, because a libvirt domain gets the last URI of the attachment's relay.
+// A device names its URI in its export name, so two clusters may share the relay's name.
 Result<Relay> get_relay(const MappedDevice& device) {
   ASSIGN_OR_RETURN(const nbd::Uri uri, nbd::parse_uri(device.uri));
   ASSIGN_OR_RETURN(const ExportName export_name, parse_export_name(uri.export_name));
-  ASSIGN_OR_RETURN(const Relay relay, Relay::from_uri(uri, /*is_read_only=*/false));
+  ASSIGN_OR_RETURN(const Relay relay, Relay::from_uri_address(uri, /*is_read_only=*/false));
   return Relay{fmt::format("{}-d{}", relay.name, get_client_number(export_name.client))};
 }
 
 std::string format_backend(const Relay& relay, const std::string& export_name) {
-  return fmt::format("caldera:{}:{}", relay.name, export_name);
+  return fmt::format("{}{}:{}", kBackendPrefix, relay.name, export_name);
 }
 
 Task<Result<RelayConnection>> connect_to_relay(Network& network, std::string socket_path,
@@ -101,8 +102,9 @@ Result<RelayEndpoint> ensure_relay(const Relay& relay, const MappedDevice& devic
 Result<KernelDevice> create_kernel_device(MappedDevice& device, const Relay& relay,
                                           const RelayEndpoint& endpoint, Duration timeout) {
   std::random_device entropy;
-  device.export_name = fmt::format("{}{}{:016x}", endpoint.export_name, kDeviceTokenSeparator,
-                                   std::uniform_int_distribution<uint64_t>()(entropy));
+  device.export_name =
+      fmt::format("{}{}{:0{}x}", endpoint.export_name, kDeviceTokenSeparator,
+                  std::uniform_int_distribution<uint64_t>()(entropy), kDeviceTokenLength);
   RETURN_IF_ERROR(store_record(device));
   ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
   auto reply = loop->run(run_until_deadline(
@@ -190,12 +192,13 @@ std::optional<KernelDevice> MappedDevice::find_kernel_device() const {
 }
 
 Result<nbd::ExportInfo> MappedDevice::query_gateway(Duration timeout) const {
+  ASSIGN_OR_RETURN(const Relay relay, get_relay(*this));
   for (const auto deadline = std::chrono::steady_clock::now() + timeout;;) {
     Result<nbd::ExportInfo> info = query_export(uri, authority_certificate, timeout);
     if (info) {
       return info;
     }
-    if (info.error().detail == nbd::kRefusedByPolicy) {
+    if (nbd::is_revocation(info.error(), relay.load_cluster_tag())) {
       return make_error(ErrorCode::kPermissionDenied, "{}", info.error());
     }
     if (std::chrono::steady_clock::now() >= deadline) {
@@ -248,6 +251,10 @@ Status MappedDevice::remove_record() const {
 
 std::optional<KernelDevice> find_kernel_device(const Relay& relay, const std::string& export_name) {
   return KernelDevice::find_by_backend(format_backend(relay, export_name));
+}
+
+std::vector<KernelDevice> list_kernel_devices() {
+  return KernelDevice::list_by_backend_prefix(kBackendPrefix);
 }
 
 }  // namespace caldera::relay

@@ -8,6 +8,9 @@
 
 namespace caldera::relay {
 
+// udev opens a device after each of its changes, and after each close by a writer.
+inline constexpr Duration kLastCloseTimeout = 5s;
+
 // Creates the directory of the records, and excludes other commands for the lifetime of the result.
 // Fails with kPermissionDenied unless the caller is root. All changes below require it.
 Result<FileDescriptor> lock_mapped_devices();
@@ -45,5 +48,8 @@ struct MappedDevice {
 
 // Returns the device that is, or was last, connected to `relay` with `export_name`.
 std::optional<KernelDevice> find_kernel_device(const Relay& relay, const std::string& export_name);
+
+// Returns the mapped devices that the kernel has, with or without a record.
+std::vector<KernelDevice> list_kernel_devices();
 
 }  // namespace caldera::relay

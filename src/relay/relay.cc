@@ -1,6 +1,7 @@
 #include "relay/relay.h"
 
 #include "base/log.h"
+#include "nbd/refusal.h"
 #include "nbd/transmission.h"
 
 namespace caldera::relay {
@@ -10,8 +11,9 @@ namespace {
 constexpr Duration kOpenTimeout = 60s;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kSizeRefreshInterval = 2s;
+constexpr Duration kRequestPollInterval = 50ms;
 
-// Fails every request. The kernel would wait for another connection if this one were closed.
+// Fails every request. The kernel and QEMU would wait for another connection if this one closed.
 class RevokedDevice final : public nbd::BlockDevice {
  public:
   explicit RevokedDevice(Error error) : error_(std::move(error)) {}
@@ -200,12 +202,26 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
 
   Task<> follow_volume_size() {
     for (Result<Buffer> reply; !has_error(reply, ErrorCode::kPermissionDenied);) {
-      guest_->size_bytes = info_.size_bytes;
       co_await sleep_for(kSizeRefreshInterval);
       reply = co_await client_->call(nbd::Command::kRefreshSize, 0, sizeof(nbd::BigUint64));
       if (reply) {
         info_.size_bytes =
             std::max<uint64_t>(info_.size_bytes, load_record<nbd::BigUint64>(reply->get_bytes()));
+      }
+      // KernelDevice::set_size() must not wait behind requests that wait for the cluster.
+      if (guest_->size_bytes < info_.size_bytes) {
+        co_await wait_for_started_requests();
+        guest_->size_bytes = info_.size_bytes;
+      }
+    }
+  }
+
+  Task<> wait_for_started_requests() {
+    const Instant start_time = get_time();
+    for (const auto* requests : {&info_.disk->writes, &info_.disk->discards, &info_.disk->reads}) {
+      for (Instant now = get_time(); now - requests->get_oldest_operation_age(now) < start_time;
+           now = get_time()) {
+        co_await sleep_for(kRequestPollInterval);
       }
     }
   }
@@ -366,7 +382,7 @@ Task<Status> RelayServer::resume_client(GuestConnection connection, ConnectionSe
   do {
     status = co_await device.connect_to_gateway();
   } while (has_error(status, ErrorCode::kUnavailable) && !guest->has_exited);
-  if (guest->is_device() && has_error(status, ErrorCode::kPermissionDenied)) {
+  if (has_error(status, ErrorCode::kPermissionDenied)) {
     RevokedDevice revoked_device(status.error());
     co_return co_await serve_device(connection.stream, revoked_device, settings);
   }
@@ -510,7 +526,8 @@ Task<> RelayServer::store_until_successful() {
 Task<bool> is_target_revoked(Network& network, RelayTarget target) {
   const auto status = co_await run_until_deadline(
       nbd::Client::query_export(network, target.uri, target.start_tls), get_time() + kOpenTimeout);
-  co_return status.has_value() && !*status && status->error().detail == nbd::kRefusedByPolicy;
+  co_return status.has_value() && !*status &&
+      nbd::is_revocation(status->error(), target.gateways.cluster_tag);
 }
 
 }  // namespace caldera::relay

@@ -120,6 +120,19 @@ Result<std::string> link_volume_socket(const Relay& relay, const std::string& se
   return path;
 }
 
+Status link_older_socket_path(const Relay& relay, const nbd::Uri& uri, bool is_read_only) {
+  ASSIGN_OR_RETURN(const Relay older_relay, Relay::from_uri_address(uri, is_read_only));
+  if (is_present(older_relay.get_config_path()) ||
+      is_present(older_relay.get_removed_config_path())) {
+    return {};
+  }
+  const std::filesystem::path path = older_relay.get_socket_path();
+  if (symlink(relay.get_socket_path().filename().c_str(), path.c_str()) != 0) {
+    return errno == EEXIST ? Status() : make_file_error("create the link", path);
+  }
+  return sync_parent_directory(path);
+}
+
 Result<RelayEndpoint> add_uri_to_relay(const Relay& relay, const std::string& uri,
                                        const std::string& authority_certificate,
                                        std::optional<uid_t> socket_owner) {

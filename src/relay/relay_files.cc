@@ -1,17 +1,66 @@
 #include "relay/relay_files.h"
 
 #include <fmt/ranges.h>
+#include <openssl/sha.h>
 #include <sys/stat.h>
 
 #include <iterator>
 #include <sstream>
 
 #include "base/checksum.h"
+#include "nbd/wire.h"
 #include "os/files.h"
 #include "protocol/export_name.h"
+#include "protocol/volume_move.h"
+#include "protocol/volume_serial.h"
 #include "relay/json.h"
 
 namespace caldera::relay {
+namespace {
+
+Result<RelayConfig> read_config(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const std::string text, read_file(path));
+  try {
+    const Json config = Json::parse(text);
+    return RelayConfig{.uris = config.at("uris"),
+                       .authority_certificate = config.at("authority_certificate"),
+                       .socket_owner = config.at("socket_owner")};
+  } catch (const Json::exception&) {  // Its message may quote a secret.
+    return make_error(ErrorCode::kCorrupt, "{} is damaged: delete it, and attach the volume again",
+                      path.string());
+  }
+}
+
+// The first URI is that of the attachment for which the relay was created.
+Result<std::string> read_attachment_secret(const std::filesystem::path& config_path) {
+  ASSIGN_OR_RETURN(const RelayConfig config, read_config(config_path));
+  ASSIGN_OR_RETURN(const nbd::Uri uri, config.find_uri("1"));
+  ASSIGN_OR_RETURN(const ExportName name, parse_export_name(uri.export_name));
+  return name.secret;
+}
+
+std::string format_relay_name(uint32_t digest, ExportName name, bool is_read_only) {
+  name = get_original_name(std::move(name));
+  return fmt::format("{:08x}-{}-{}{}", digest, name.shard, name.attachment,
+                     is_read_only ? "-ro" : "");
+}
+
+// Unlike a checksum, it reveals no bits of `text`.
+uint32_t compute_secure_digest(const std::string& text) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
+  return load_record<nbd::BigUint32>(std::as_bytes(std::span(digest)));
+}
+
+// The name comes from a client, and is stored in the file of guests.
+bool has_valid_device_token(std::string_view export_name) {
+  const size_t index = export_name.find(kDeviceTokenSeparator);
+  return index == std::string_view::npos ||
+         (export_name.size() == index + 1 + kDeviceTokenLength &&
+          export_name.find_first_not_of("0123456789abcdef", index + 1) == std::string_view::npos);
+}
+
+}  // namespace
 
 std::filesystem::path get_relay_directory() {
   if (const char* path = std::getenv("CALDERA_RELAY_DIRECTORY"); path != nullptr && *path != 0) {
@@ -41,7 +90,8 @@ Result<FileDescriptor> lock_relay_directory() {
 Result<nbd::Uri> RelayConfig::find_uri(const std::string& export_name) const {
   const std::string number_text = export_name.substr(0, export_name.find(kDeviceTokenSeparator));
   for (size_t number = uris.size(); number > 0; --number) {
-    if (export_name.empty() || number_text == std::to_string(number)) {
+    if (export_name.empty() ||
+        (number_text == std::to_string(number) && has_valid_device_token(export_name))) {
       return nbd::parse_uri(uris[number - 1]);
     }
   }
@@ -51,10 +101,23 @@ Result<nbd::Uri> RelayConfig::find_uri(const std::string& export_name) const {
 
 Result<Relay> Relay::from_uri(const nbd::Uri& uri, bool is_read_only) {
   ASSIGN_OR_RETURN(const ExportName name, parse_export_name(uri.export_name));
-  // The address tells clusters apart.
-  return Relay{fmt::format("{:08x}-{}-{}{}",
-                           compute_checksum(to_bytes(format_address(uri.address))), name.shard,
-                           name.attachment, is_read_only ? "-ro" : "")};
+  ASSIGN_OR_RETURN(Relay older_relay, from_uri_address(uri, is_read_only));
+  for (const auto& path : {older_relay.get_config_path(), older_relay.get_removed_config_path()}) {
+    if (is_present(path)) {
+      ASSIGN_OR_RETURN(const std::string secret, read_attachment_secret(path));
+      if (secret == name.secret) {
+        return older_relay;
+      }
+    }
+  }
+  return Relay{format_relay_name(compute_secure_digest(name.secret + format_address(uri.address)),
+                                 name, is_read_only)};
+}
+
+Result<Relay> Relay::from_uri_address(const nbd::Uri& uri, bool is_read_only) {
+  ASSIGN_OR_RETURN(const ExportName name, parse_export_name(uri.export_name));
+  return Relay{format_relay_name(compute_checksum(to_bytes(format_address(uri.address))), name,
+                                 is_read_only)};
 }
 
 std::vector<Relay> Relay::list_all(const char* extension) {
@@ -74,16 +137,7 @@ Result<RelayConfig> Relay::load_config() const {
     return make_error(ErrorCode::kNotFound, "relay {:?} does not exist in {}", name,
                       get_relay_directory().string());
   }
-  ASSIGN_OR_RETURN(const std::string text, read_file(get_config_path()));
-  try {
-    const Json config = Json::parse(text);
-    return RelayConfig{.uris = config.at("uris"),
-                       .authority_certificate = config.at("authority_certificate"),
-                       .socket_owner = config.at("socket_owner")};
-  } catch (const Json::exception&) {  // Its message may quote a secret.
-    return make_error(ErrorCode::kCorrupt, "{} is damaged: delete it, and attach the volume again",
-                      get_config_path().string());
-  }
+  return read_config(get_config_path());
 }
 
 Status Relay::store_config(const RelayConfig& config) const {
@@ -110,12 +164,30 @@ void Relay::store_known_gateways(const std::vector<std::string>& addresses) cons
                            kPrivateFileMode, FileSync::kDeferred);
 }
 
-std::filesystem::path Relay::find_volume_link() const {
+std::string Relay::load_cluster_tag() const {
+  return read_file(get_cluster_tag_path()).value_or("");
+}
+
+void Relay::store_cluster_tag(const std::string& tag) const {
+  std::ignore = write_file(get_cluster_tag_path(), tag, kPrivateFileMode, FileSync::kDeferred);
+}
+
+std::vector<std::filesystem::path> Relay::list_socket_links() const {
+  std::vector<std::filesystem::path> links;
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(get_relay_directory(), error)) {
     if (entry.is_symlink(error) &&
         std::filesystem::read_symlink(entry.path(), error) == get_socket_path().filename()) {
-      return entry.path();
+      links.push_back(entry.path());
+    }
+  }
+  return links;
+}
+
+std::filesystem::path Relay::find_volume_link() const {
+  for (const std::filesystem::path& link : list_socket_links()) {
+    if (const std::string stem = link.stem(); is_volume_serial(stem.substr(0, stem.find('-')))) {
+      return link;
     }
   }
   return {};
@@ -136,8 +208,11 @@ void Relay::remove_process_files() const {
 
 void Relay::remove_files() const {
   remove_process_files();
+  for (const std::filesystem::path& link : list_socket_links()) {
+    unlink(link.c_str());
+  }
   for (const auto& path :
-       {find_volume_link(), get_descriptor_store_path(), get_gateways_path(), get_guests_path(),
+       {get_descriptor_store_path(), get_gateways_path(), get_cluster_tag_path(), get_guests_path(),
         get_legacy_guests_path(), get_removed_config_path(), get_config_path()}) {
     unlink(path.c_str());
   }

@@ -1,6 +1,6 @@
 // A relay is a process on a hypervisor that serves one attachment on a Unix socket. Its files are
-// NAME.json, NAME.gateways, NAME.guests, NAME.sock, NAME.fds, NAME.pid and NAME.log in the relay
-// directory.
+// NAME.json, NAME.gateways, NAME.cluster, NAME.guests, NAME.sock, NAME.fds, NAME.pid and NAME.log
+// in the relay directory.
 #pragma once
 
 #include <filesystem>
@@ -23,8 +23,9 @@ Result<FileDescriptor> lock_relay_directory();
 inline constexpr const char* kConfigExtension = ".json";
 inline constexpr const char* kRemovedConfigExtension = ".removed";
 
-// A mapped device connects with the export name "N:TOKEN", where TOKEN is unique.
+// A mapped device connects with the export name "N:TOKEN", where TOKEN is unique and hexadecimal.
 inline constexpr char kDeviceTokenSeparator = ':';
+inline constexpr size_t kDeviceTokenLength = 16;
 
 struct RelayConfig {
   // One for each attach on this host. The local export "N" is the Nth, and "" is the last
@@ -40,7 +41,12 @@ struct RelayConfig {
 struct Relay {
   // The name is the same on every host, as the live migration of a libvirt domain requires. The
   // read-only URIs of an attachment have their own relay, because a domain gets a relay's last URI.
+  // The name depends on the attachment's secret, unless this host has a relay for that secret with
+  // the name of from_uri_address().
   static Result<Relay> from_uri(const nbd::Uri& uri, bool is_read_only);
+
+  // The name in releases up to 0.4.0. Clusters that use one address in turn have the same names.
+  static Result<Relay> from_uri_address(const nbd::Uri& uri, bool is_read_only);
 
   // Returns the relays that have a file with `extension`, running or not, sorted by name.
   static std::vector<Relay> list_all(const char* extension = kConfigExtension);
@@ -50,6 +56,7 @@ struct Relay {
     return get_path(kRemovedConfigExtension);
   }
   std::filesystem::path get_gateways_path() const { return get_path(".gateways"); }
+  std::filesystem::path get_cluster_tag_path() const { return get_path(".cluster"); }
   std::filesystem::path get_guests_path() const { return get_path(".guests"); }
   std::filesystem::path get_legacy_guests_path() const { return get_path(".writers"); }
   std::filesystem::path get_descriptor_store_path() const { return get_path(".fds"); }
@@ -64,7 +71,12 @@ struct Relay {
   // The other gateways that may serve its URIs. The list is a hint, so errors are ignored.
   std::vector<std::string> load_known_gateways() const;
   void store_known_gateways(const std::vector<std::string>& addresses) const;
-  // Returns the empty path unless a volume's symbolic link points at the socket.
+  // See nbd/refusal.h. Empty if no gateway has named its cluster. Errors are ignored.
+  std::string load_cluster_tag() const;
+  void store_cluster_tag(const std::string& tag) const;
+  // Returns the symbolic links that point at the socket.
+  std::vector<std::filesystem::path> list_socket_links() const;
+  // Returns the empty path unless one of them is that of a volume.
   std::filesystem::path find_volume_link() const;
   Status set_socket_owner(uid_t owner) const;
   void remove_process_files() const;

@@ -58,7 +58,8 @@ Result<RelayTarget> load_target(const Relay& relay, const std::string& export_na
     }
   }
   target.gateways = {relay.load_known_gateways(),
-                     std::bind_front(&Relay::store_known_gateways, relay)};
+                     std::bind_front(&Relay::store_known_gateways, relay), relay.load_cluster_tag(),
+                     std::bind_front(&Relay::store_cluster_tag, relay)};
   if (target.uri.uses_tls) {
     ASSIGN_OR_RETURN(TlsStarter starter,
                      rpc::create_client_tls_starter(config.authority_certificate));

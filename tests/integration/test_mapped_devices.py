@@ -1,4 +1,4 @@
-"""`volume map`, in a guest with Debian's kernel. Each test has several steps, to share its boot."""
+"""`volume map`, in a guest with Debian's kernels. Each test has several steps, to share a boot."""
 
 import json
 import os
@@ -9,7 +9,7 @@ import pytest
 
 from harness.client import BLOCK_SIZE, Client
 from harness.cluster import MIB, Cluster, run_caldera
-from harness.device_host import DeviceHost, create_device_host
+from harness.device_host import KERNEL_VERSIONS, DeviceHost, create_device_host
 from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import wait_until
 
@@ -26,9 +26,11 @@ def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
     return cluster
 
 
-@pytest.fixture
-def host(cluster: Cluster, scratch_directory: Path) -> Iterator[DeviceHost]:
+@pytest.fixture(params=KERNEL_VERSIONS)
+def host(request: pytest.FixtureRequest, cluster: Cluster,
+         scratch_directory: Path) -> Iterator[DeviceHost]:
     with create_device_host(scratch_directory, cluster) as host:
+        host.select_kernel(request.param)
         host.start()
         yield host
 

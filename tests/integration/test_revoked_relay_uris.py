@@ -57,3 +57,13 @@ def test_relay_keeps_its_files_while_a_command_holds_the_lock(cluster, relay_dir
             assert (relay_directory / f"{relay['name']}.json").exists()
     finally:
         os.close(descriptor)
+
+
+def test_revoked_guest_gets_errors_after_a_restart_of_its_relay(cluster):
+    with run_guest(attach_for_qemu(cluster)) as guest:
+        assert "wrote" in write_pattern(guest, 1)
+        cluster.run("volume", "detach", "vm", "--force")
+
+        restart_relay(cluster)
+
+        assert "not permitted" in write_pattern(guest, 2)

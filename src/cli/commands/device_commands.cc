@@ -14,6 +14,7 @@
 #include "os/files.h"
 #include "protocol/client_tag.h"
 #include "protocol/volume_move.h"
+#include "relay/device_shutdown.h"
 #include "relay/mapped_device.h"
 
 namespace caldera::cli {
@@ -233,6 +234,11 @@ Status run_list(const GlobalOptions& options) {
   return {};
 }
 
+// The default timeout is systemd's for the stop of a service.
+Status run_shutdown(const GlobalOptions& options) {
+  return relay::shut_down_devices(options.get_timeout(90s));
+}
+
 }  // namespace
 
 void add_volume_device_commands(Command& group) {
@@ -258,6 +264,8 @@ void add_device_commands(Command& program) {
   group.add_command("remove", "Remove a device, and keep its URI valid", run_remove, arguments)
       .add_text("NAME", arguments.name, "The device")
       .add_flag("--force", arguments.is_forced, kForceDescription);
+  group.add_command("shutdown", "Unmount and remove all devices (started by systemd)",
+                    run_shutdown);
 }
 
 }  // namespace caldera::cli

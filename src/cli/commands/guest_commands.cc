@@ -8,6 +8,7 @@
 #include "os/files.h"
 #include "os/pid_file.h"
 #include "relay/descriptor_store.h"
+#include "relay/device_supervisor.h"
 #include "relay/guest_records.h"
 #include "relay/online_resize.h"
 #include "relay/relay_control.h"
@@ -22,6 +23,8 @@ struct Arguments {
   std::optional<std::string> authority_path;
   std::optional<std::string> qmp_socket_path;
   std::optional<std::string> domain;
+  std::string export_name;
+  uint64_t size_bytes = 0;
   bool is_forced = false;
 };
 
@@ -60,8 +63,12 @@ Json make_relay_json(const RelayInfo& info) {
 Status run_list(const GlobalOptions& options) {
   std::vector<RelayInfo> relays;
   for (const relay::Relay& relay : relay::Relay::list_all()) {
-    ASSIGN_OR_RETURN(const Address address, relay.load_gateway_address());
-    relays.push_back({relay, format_address(address), find_pid_file_holder(relay.get_pid_path())});
+    const Result<Address> address = relay.load_gateway_address();
+    if (!address && !is_present(relay.get_config_path())) {  // It has just removed itself.
+      continue;
+    }
+    RETURN_IF_ERROR(address);
+    relays.push_back({relay, format_address(*address), find_pid_file_holder(relay.get_pid_path())});
   }
   print_list(options, relays, {"NAME", "GATEWAY", "PID", "SOCKET"}, make_relay_row,
              make_relay_json);
@@ -82,6 +89,10 @@ Status run_restart(const GlobalOptions& options) {
 
 Status run_hold(const GlobalOptions& /*options*/, const Arguments& arguments) {
   return run_descriptor_store(arguments.relay);
+}
+
+Status run_relay_resize(const GlobalOptions& /*options*/, const Arguments& arguments) {
+  return run_device_resize(arguments.relay, arguments.export_name, arguments.size_bytes);
 }
 
 Status run_remove(const GlobalOptions& options, const Arguments& arguments) {
@@ -149,6 +160,10 @@ void add_guest_commands(Command& program) {
       .add_text("NAME", arguments.relay.name, "The relay");
   group.add_command("hold", "Keep a relay's connections open (started by it)", run_hold, arguments)
       .add_text("NAME", arguments.relay.name, "The relay");
+  group.add_command("resize", "Grow a relay's device (started by it)", run_relay_resize, arguments)
+      .add_text("NAME", arguments.relay.name, "The relay")
+      .add_text("EXPORT", arguments.export_name, "The device's export name")
+      .add_size("--size", arguments.size_bytes, "The size of its volume", Presence::kRequired);
 }
 
 }  // namespace caldera::cli

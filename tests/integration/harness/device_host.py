@@ -5,6 +5,7 @@ It has Debian's kernel, systemd, the package, this machine's /usr, and the crede
 
 import base64
 import contextlib
+import lzma
 import shlex
 import shutil
 import socket
@@ -13,10 +14,16 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from harness.cluster import Cluster
+import pytest
+
+from harness.cluster import REPOSITORY_DIRECTORY, Cluster
 from harness.guest import NETWORK_ARGUMENTS, find_kernel
 from harness.systemd_guest import install_package, make_qemu_command
 from harness.waiting import TIMEOUT_SECONDS, wait_until
+
+# scripts/test extracts there the packages that only this guest needs.
+PACKAGE_DIRECTORY = REPOSITORY_DIRECTORY / "build/guest-packages"
+KERNEL_VERSIONS = ["6.1", "6.12"]
 
 MODULES = ["virtio_ring", "virtio", "virtio_pci_legacy_dev", "virtio_pci_modern_dev", "virtio_pci",
            "failover", "net_failover", "virtio_net", "fuse", "virtiofs", "overlay"]
@@ -25,7 +32,9 @@ MODULES = ["virtio_ring", "virtio", "virtio_pci_legacy_dev", "virtio_pci_modern_
 # serial port is a script in Base64, and is answered with its exit status and its output.
 BOOT_SCRIPT = f"""
 set -e
-for module in {" ".join(MODULES)}; do /busybox insmod /$module.ko; done
+for module in {" ".join(MODULES)}; do
+  test ! -e /$module.ko || /busybox insmod /$module.ko
+done
 /busybox mkdir -p /shared
 /busybox mount -t virtiofs -o ro usr /shared
 /busybox mount -t overlay -o lowerdir=/usr:/shared overlay /usr
@@ -51,6 +60,54 @@ while read -r script <&3; do
 done
 """
 
+# Replaces the empty targets with Debian's, without the services that those want. It starts udev,
+# and a service that stops the network when ifupdown would. The shell outlasts all other units.
+DISTRIBUTION_TARGETS_SCRIPT = """
+cp -rsn /usr/lib/udev /lib/
+cp -sn /usr/lib/systemd/systemd-* /lib/systemd/
+ln -sfT /usr/sbin /sbin
+cd /etc/systemd/system
+rm sysinit.target basic.target multi-user.target network-online.target
+for name in sysinit basic multi-user sockets timers; do
+  mkdir $name.target.wants
+  for path in /usr/lib/systemd/system/$name.target.wants/*; do
+    ln -s /dev/null $name.target.wants/${path##*/}
+  done
+done
+cat >script.service <<END
+[Unit]
+DefaultDependencies=no
+IgnoreOnIsolate=yes
+[Service]
+ExecStart=/usr/bin/bash /root/script
+END
+cat >networking.service <<END
+[Unit]
+DefaultDependencies=no
+Wants=network.target
+After=local-fs.target
+Before=network.target shutdown.target
+Conflicts=shutdown.target
+[Service]
+Type=oneshot
+RemainAfterExit=yes
+ExecStop=/busybox ifconfig eth0 down
+END
+ln -s ../networking.service multi-user.target.wants/
+echo LogTarget=console >>../system.conf
+mkdir -p caldera-devices.service.d /etc/udev
+printf '[Service]\\nStandardOutput=file:/dev/ttyS0\\n' >caldera-devices.service.d/output.conf
+echo resolve_names=never >/etc/udev/udev.conf
+systemctl daemon-reload
+systemctl start multi-user.target systemd-udevd-{control,kernel}.socket systemd-udevd
+"""
+
+
+def find_extracted_package(name: str) -> Path:
+    if not (PACKAGE_DIRECTORY / name).exists():
+        pytest.skip(f"{PACKAGE_DIRECTORY / name} does not exist")
+    return PACKAGE_DIRECTORY / name
+
 
 class DeviceHost:
     def __init__(self, directory: Path, cluster: Cluster) -> None:
@@ -62,6 +119,7 @@ class DeviceHost:
         self.root_disk_size = "1G"
         self.forwarded_addresses: list[tuple[str, int]] = []  # To the same ports of the guest.
         self.kernel_arguments = ""
+        self.kernel_path: Path | None = None
         self.qemu_command: list[str] = []
         self.processes = contextlib.ExitStack()
         shutil.copy("/bin/busybox", self.root)
@@ -78,6 +136,27 @@ class DeviceHost:
     def copy_directory(self, path: Path, guest_path: str) -> None:
         shutil.copytree(path, self.root / guest_path.lstrip("/"), symlinks=True, dirs_exist_ok=True)
 
+    def select_kernel(self, version: str) -> None:
+        """`version` is one of KERNEL_VERSIONS, whose first is the default."""
+        if version == KERNEL_VERSIONS[0]:
+            return
+        package = find_extracted_package(f"linux-image-{version}-cloud-amd64")
+        self.kernel_path = next(package.glob("boot/vmlinuz-*"))
+        self.copy_directory(package / "lib/modules", "/usr/lib/modules")
+        for module in MODULES:
+            (self.root / f"{module}.ko").unlink()
+            for path in package.rglob(f"{module}.ko.xz"):  # The others are built in.
+                (self.root / f"{module}.ko").write_bytes(lzma.decompress(path.read_bytes()))
+
+    def start_distribution_targets(self) -> None:
+        self.run(DISTRIBUTION_TARGETS_SCRIPT)
+
+    def power_off(self) -> None:
+        """Returns at the end of an orderly shutdown. It needs start_distribution_targets()."""
+        self.run("(sleep 0.5; systemctl start --no-block poweroff.target) &")
+        wait_until(lambda: "Power down" in self.read_console(), "the host powers off")
+        self.cut_power()
+
     def start_process(self, *arguments: str) -> None:
         process = self.processes.enter_context(subprocess.Popen(arguments))
         self.processes.callback(process.kill)
@@ -85,7 +164,7 @@ class DeviceHost:
     def start(self) -> None:
         self.qemu_command = self.qemu_command or make_qemu_command(
             self.root, BOOT_SCRIPT, disk_size=self.root_disk_size,
-            kernel_arguments=self.kernel_arguments)
+            kernel_arguments=self.kernel_arguments, kernel_path=self.kernel_path)
         network_arguments = NETWORK_ARGUMENTS.replace("user,", "user," + "".join(
             f"hostfwd=tcp:{host}:{port}-:{port}," for host, port in self.forwarded_addresses))
         sockets = Path(self.processes.enter_context(tempfile.TemporaryDirectory()))

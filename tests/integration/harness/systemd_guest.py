@@ -63,7 +63,8 @@ def make_bootable(root: Path, extra_program_paths: tuple[str, ...]) -> None:
 
 
 def make_qemu_command(root: Path, script: str, extra_program_paths: tuple[str, ...] = (),
-                      disk_size: str = "1G", kernel_arguments: str = "") -> list[str]:
+                      disk_size: str = "1G", kernel_arguments: str = "",
+                      kernel_path: Path | None = None) -> list[str]:
     """Returns the command that boots `root` and runs the shell script, with its output in the file
     `console` beside `root`."""
     make_bootable(root, extra_program_paths)
@@ -72,7 +73,7 @@ def make_qemu_command(root: Path, script: str, extra_program_paths: tuple[str, .
     run_tool("mkfs.ext4", "-q", "-d", root, disk_path, disk_size)
     return ["qemu-system-x86_64", "-cpu", "max", "-m", "1024", "-nodefaults", "-display", "none",
             "-no-reboot", "-serial", f"file:{root.with_name('console')}",
-            "-kernel", str(find_kernel()),
+            "-kernel", str(kernel_path or find_kernel()),
             "-drive", f"file={disk_path},format=raw,if=none,id=disk,cache=unsafe",
             "-device", "nvme,drive=disk,serial=root",
             "-append", f"{KERNEL_ARGUMENTS} root=/dev/nvme0n1 rootwait rw init={SYSTEMD_PATH} "

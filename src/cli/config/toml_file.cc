@@ -210,10 +210,10 @@ std::vector<Address> TomlReader::get_tcp_addresses(const std::string& key) {
 
 Status TomlReader::finish() const {
   // A misspelled key also causes a missing key, and is the more useful of the two to report.
+  // Its value may be a secret.
   for (const auto& [key, entry] : entries_) {
     if (!entry.is_known) {
-      return make_error(ErrorCode::kInvalidArgument, "{}: unknown key {:?} with value {}", source_,
-                        key, entry.source_text);
+      return make_error(ErrorCode::kInvalidArgument, "{}: unknown key {:?}", source_, key);
     }
   }
   return first_error_;

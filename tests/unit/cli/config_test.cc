@@ -92,8 +92,7 @@ TEST_F(ConfigTest, ErrorsNameFileKeyAndValue) {
       {"log_level", "\"verbose\""},
       {"max_job_count", "-1"},
       {"max_job_count", "1.5"},
-      {"repair_bytes_per_second", "\"1X\""},
-      {"max_jobs", "true"}};
+      {"repair_bytes_per_second", "\"1X\""}};
   for (const auto& [key, value] : cases) {
     const Result<WorkerConfig> config = load_config(read_worker_config, {{key, value}});
     ASSERT_TRUE(has_error(config, ErrorCode::kInvalidArgument)) << key;
@@ -106,7 +105,7 @@ TEST_F(ConfigTest, MisspelledKeyIsReportedBeforeTheMissingOne) {
   EXPECT_THAT(load_config(read_metadata_config, {}).error().message,
               HasSubstr("key data_dir is missing"));
   EXPECT_THAT(load_config(read_metadata_config, {{"datadir", "'d'"}}).error().message,
-              HasSubstr("unknown key \"datadir\""));
+              testing::EndsWith("node.toml: unknown key \"datadir\""));
 }
 
 TEST_F(ConfigTest, MetadataNodeThatJoinsNeedNotBeListed) {

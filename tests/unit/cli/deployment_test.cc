@@ -100,7 +100,7 @@ TEST_F(DeploymentTest, ErrorsNameLineKeyAndValue) {
       {"x worker a:1 rack", "setting \"rack\""},
       {"x worker a:1 name=y", "setting \"name=y\": key name is already set"},
       {"x worker a:1 log_level='info", "the quote ' is not closed"},
-      {"x worker a:1 max_jobs=1", "unknown key \"max_jobs\" with value 1"},
+      {"x worker a:1 max_jobs=1", "unknown key \"max_jobs\""},
       {"x storage a:1 disk_size=1X", "disk_size = \"1X\": expected a size"},
       {"x storage a:1", "key disk_size is missing"},
       {"s0 worker a:1", "name s0 is already used at"},

@@ -86,12 +86,17 @@ Task<Result<uint64_t>> find_only_volume(Repository& repository, std::string volu
     co_return volume_ids.front();
   }
   std::vector<uint64_t> matches;
+  std::vector<uint64_t> empty_ids;  // They may have the objects of a failed backup.
   for (const uint64_t id : volume_ids) {
     CO_ASSIGN_OR_RETURN(const VolumeHistory history, co_await load_history(repository, id));
-    if (const auto& backups = history.manifest.backups();
-        !backups.empty() && backups.rbegin()->volume_name() == volume) {
+    if (const auto& backups = history.manifest.backups(); backups.empty()) {
+      empty_ids.push_back(id);
+    } else if (backups.rbegin()->volume_name() == volume) {
       matches.push_back(id);
     }
+  }
+  if (matches.empty()) {
+    matches = std::move(empty_ids);
   }
   if (matches.empty()) {
     co_return make_error(ErrorCode::kNotFound, "{} has no volume whose newest backup is of {:?}",

@@ -15,13 +15,6 @@ namespace {
 // A smaller index is part of the manifest, which saves requests for small volumes.
 constexpr size_t kMaxInlineIndexSize = kKiB;
 
-constexpr int kMaxAttemptCount = 5;
-
-template <typename T>
-bool is_object_lost(const Result<T>& result) {
-  return has_error(result, ErrorCode::kNotFound) || has_error(result, ErrorCode::kCorrupt);
-}
-
 // Uploads the objects of the manifest that follows `history`.
 class BackupUpload {
  public:
@@ -39,12 +32,12 @@ class BackupUpload {
 
   Task<Result<format::Manifest>> upload_objects() {
     CO_RETURN_IF_ERROR(co_await load_base());
-    CO_ASSIGN_OR_RETURN(
-        const auto objects,
-        co_await list_data_objects(repository_, history_.volume_id, backup_.sequence()));
-    for (const format::ObjectReference& object : objects) {
-      leftover_ids_.insert(object.id());
+    // `backup expire` then finds the objects of a first backup that fails.
+    if (!backup_.is_incremental() || base_->volume_name() != backup_.volume_name()) {
+      CO_RETURN_IF_ERROR(
+          co_await repository_.ensure_object(format_name_entry(repository_, backup_), ""));
     }
+    CO_ASSIGN_OR_RETURN(leftover_ids_, co_await list_object_ids(backup_.sequence()));
     const uint64_t size_bytes =
         std::max(backup_.size_bytes(), base_ != nullptr ? base_->size_bytes() : 0);
     const uint64_t block_count = divide_round_up(size_bytes, kBlockSize);
@@ -52,22 +45,30 @@ class BackupUpload {
       CO_RETURN_IF_ERROR(
           co_await add_region({block, std::min(block + kRegionBlockCount, block_count)}));
     }
-    if (base_ == nullptr || base_->volume_name() != backup_.volume_name()) {
-      CO_RETURN_IF_ERROR(co_await repository_.ensure_object(
-          format_name_directory(repository_, backup_.volume_name()) + "/" +
-              format_number(history_.volume_id),
-          ""));
-    }
     CO_RETURN_IF_ERROR(co_await uploads_.finish_transfers());
+    CO_RETURN_IF_ERROR(co_await check_uploads_listed());
     for (const std::string& id : leftover_ids_) {
       *manifest_.add_garbage() = make_reference(id);
     }
     *manifest_.add_backups() = backup_;
     expire_oldest_backups(manifest_, options_.keep_count.value_or(kMaxBackupCount));
+    if (const size_t size = manifest_.ByteSizeLong(); size > options_.max_manifest_size) {
+      co_return make_error(ErrorCode::kNoSpace,
+                           "the manifest of volume '{}' would have {} bytes, and the limit is {}: "
+                           "expire some of its backups",
+                           backup_.volume_name(), size, options_.max_manifest_size);
+    }
     co_return std::move(manifest_);
   }
 
  private:
+  using IdSet = std::set<std::string>;
+
+  struct BaseIndex {
+    format::RegionIndex index;
+    bool has_losses = false;
+  };
+
   // Without the base's manifest or one of its indexes, the blocks are uploaded again.
   Task<Status> load_base() {
     if (!manifest_.backups().empty()) {
@@ -92,34 +93,86 @@ class BackupUpload {
     co_return Status();
   }
 
-  Task<Result<format::RegionIndex>> load_base_index(const format::Region& region) {
+  Task<Result<IdSet>> list_object_ids(uint64_t sequence) {
+    CO_ASSIGN_OR_RETURN(const auto objects,
+                        co_await list_data_objects(repository_, history_.volume_id, sequence));
+    IdSet ids;
+    for (const format::ObjectReference& object : objects) {
+      ids.insert(object.id());
+    }
+    co_return ids;
+  }
+
+  Task<Result<bool>> is_base_object_listed(const format::ObjectReference& object) {
+    if (!base_ids_.contains(object.sequence())) {
+      CO_ASSIGN_OR_RETURN(IdSet ids, co_await list_object_ids(object.sequence()));
+      base_ids_[object.sequence()] = std::move(ids);
+    }
+    const bool is_listed = base_ids_.at(object.sequence()).contains(object.id());
+    if (!is_listed) {
+      log_warning("object of the base backup is missing",
+                  {{"object", format_data_name(history_.volume_id, object)}});
+    }
+    co_return is_listed;
+  }
+
+  // Omits the packs that the repository has lost.
+  Task<Result<BaseIndex>> load_base_index(const format::Region& region) {
+    if (region.has_object()) {
+      CO_ASSIGN_OR_RETURN(const bool is_listed, co_await is_base_object_listed(region.object()));
+      if (!is_listed) {
+        co_return BaseIndex{.has_losses = true};
+      }
+    }
     auto index = co_await load_region_index(repository_, history_.volume_id, region);
     if (is_object_lost(index)) {
       log_warning("base of backup unreadable", {{"error", index.error()}});
-      co_return format::RegionIndex();
+      co_return BaseIndex{.has_losses = true};
     }
-    co_return index;
+    CO_RETURN_IF_ERROR(index);
+    BaseIndex base;
+    base.index.set_copy_credit(index->copy_credit());
+    for (format::Pack& pack : *index->mutable_packs()) {
+      CO_ASSIGN_OR_RETURN(const bool is_listed, co_await is_base_object_listed(pack.object()));
+      if (is_listed) {
+        *base.index.add_packs() = std::move(pack);
+      }
+      base.has_losses |= !is_listed;
+    }
+    co_return base;
+  }
+
+  // A proxy may answer an upload with a success of its own.
+  Task<Status> check_uploads_listed() {
+    if (!new_ids_.empty()) {
+      CO_ASSIGN_OR_RETURN(const IdSet listed_ids, co_await list_object_ids(backup_.sequence()));
+      if (!std::ranges::includes(listed_ids, new_ids_)) {
+        co_return make_error(ErrorCode::kBusy, "{} lacks an object that was uploaded",
+                             repository_.format_address(format_data_directory(history_.volume_id)));
+      }
+    }
+    co_return Status();
   }
 
   Task<Status> add_region(BlockInterval blocks) {
     const uint64_t number = blocks.first_block / kRegionBlockCount;
     CO_ASSIGN_OR_RETURN(auto changes, co_await source_.compare_blocks(blocks));
     auto base_region = base_regions_.extract(number);
-    if (std::ranges::none_of(changes, &ComparedExtent::is_changed) &&
+    BaseIndex base;
+    if (base_region) {
+      CO_ASSIGN_OR_RETURN(base, co_await load_base_index(base_region.mapped()));
+    }
+    if (std::ranges::none_of(changes, &ComparedExtent::is_changed) && !base.has_losses &&
         (base_region.empty() || backup_.is_incremental())) {
       if (base_region) {
         *manifest_.add_regions() = std::move(base_region.mapped());
       }
       co_return Status();
     }
-    format::RegionIndex base_index;
-    if (base_region) {
-      CO_ASSIGN_OR_RETURN(base_index, co_await load_base_index(base_region.mapped()));
-      if (base_region.mapped().has_object()) {
-        *base_->add_superseded_objects() = base_region.mapped().object();
-      }
+    if (base_region && base_region.mapped().has_object()) {
+      *base_->add_superseded_objects() = base_region.mapped().object();
     }
-    RegionPlan plan = plan_region(base_index, std::exchange(changes, {}));
+    RegionPlan plan = plan_region(base.index, std::exchange(changes, {}));
     for (format::ObjectReference& pack : plan.superseded_packs) {
       *base_->add_superseded_objects() = std::move(pack);
     }
@@ -146,17 +199,22 @@ class BackupUpload {
     if (options_.report_progress) {
       options_.report_progress(extents.front().first_block * kBlockSize, backup_.size_bytes());
     }
-    if (leftover_ids_.erase(id) != 0) {
-      co_return Status();
-    }
+    new_ids_.insert(id);
+    const bool is_leftover = leftover_ids_.erase(id) != 0;
     Semaphore::Permit permit = co_await repository_.get_window().acquire(size);
     co_return co_await uploads_.start_transfer(
         size, upload_pack(format_data_name(history_.volume_id, pack.object()), std::move(extents),
-                          std::move(permit)));
+                          is_leftover, std::move(permit)));
   }
 
-  Task<Status> upload_pack(std::string name, std::vector<BlockInterval> extents,
+  Task<Status> upload_pack(std::string name, std::vector<BlockInterval> extents, bool is_leftover,
                            Semaphore::Permit /*permit*/) {
+    if (is_leftover) {
+      if (const auto stored = co_await repository_.read_object(name); !is_object_lost(stored)) {
+        CO_RETURN_IF_ERROR(stored);
+        co_return Status();
+      }
+    }
     CO_ASSIGN_OR_RETURN(std::string data, co_await source_.read_blocks(std::move(extents)));
     co_return co_await repository_.ensure_object(std::move(name), std::move(data));
   }
@@ -171,9 +229,8 @@ class BackupUpload {
     }
     const std::string id = repository_.derive_id(fmt::format("index {} {}", number, contents));
     *region.mutable_object() = make_reference(id);
-    if (leftover_ids_.erase(id) != 0) {
-      co_return Status();
-    }
+    new_ids_.insert(id);
+    leftover_ids_.erase(id);
     const uint64_t size = contents.size();
     co_return co_await uploads_.start_transfer(
         size, repository_.ensure_object(format_data_name(history_.volume_id, region.object()),
@@ -195,7 +252,9 @@ class BackupUpload {
   format::Backup backup_;
   format::Backup* base_ = nullptr;  // In `manifest_`.
   std::map<uint64_t, format::Region> base_regions_;
-  std::set<std::string> leftover_ids_;  // Of earlier attempts, and unused so far.
+  std::map<uint64_t, IdSet> base_ids_;  // The listed objects, by sequence.
+  IdSet leftover_ids_;                  // Of earlier attempts, and unused so far.
+  IdSet new_ids_;                       // The objects of this sequence that the backup uses.
   TransferWindow uploads_{Repository::kWindowSize};
 };
 
@@ -203,12 +262,8 @@ class BackupUpload {
 Result<const format::Backup*> find_existing_backup(const Repository& repository,
                                                    const VolumeHistory& history,
                                                    const format::Backup& snapshot) {
-  if (history.get_sequence() != 0 &&
-      history.manifest.cluster_uuid() != repository.get_cluster_uuid()) {
-    return make_error(ErrorCode::kConflict,
-                      "{} has the backups of another cluster: use another prefix",
-                      repository.format_address());
-  }
+  RETURN_IF_ERROR(check_same_cluster(repository, history.manifest.cluster_uuid(),
+                                     repository.get_cluster_uuid()));
   const auto& backups = history.manifest.backups();
   const auto existing =
       std::ranges::find(backups, snapshot.snapshot_name(), &format::Backup::snapshot_name);
@@ -225,10 +280,8 @@ Result<const format::Backup*> find_existing_backup(const Repository& repository,
 }
 
 Task<Result<CreatedBackup>> attempt_backup(Repository& repository, SnapshotSource& source,
-                                           const CreationOptions& options) {
+                                           const CreationOptions& options, VolumeHistory history) {
   const format::Backup& snapshot = source.get_description();
-  CO_ASSIGN_OR_RETURN(VolumeHistory history,
-                      co_await load_history(repository, snapshot.volume_id()));
   CO_ASSIGN_OR_RETURN(const format::Backup* backup,
                       find_existing_backup(repository, history, snapshot));
   if (backup != nullptr) {
@@ -260,12 +313,10 @@ Task<Result<CreatedBackup>> attempt_backup(Repository& repository, SnapshotSourc
 Task<Result<CreatedBackup>> create_backup(Repository& repository, SnapshotSource& source,
                                           CreationOptions options) {
   CALDERA_ASSERT(!repository.get_cluster_uuid().empty() && options.keep_count != 0);
-  for (int attempt_count = 1;; ++attempt_count) {
-    Result<CreatedBackup> result = co_await attempt_backup(repository, source, options);
-    if (!has_error(result, ErrorCode::kBusy) || attempt_count == kMaxAttemptCount) {
-      co_return result;
-    }
-  }
+  co_return co_await change_history(
+      repository, source.get_description().volume_id(), [&](VolumeHistory history) {
+        return attempt_backup(repository, source, options, std::move(history));
+      });
 }
 
 }  // namespace caldera::backup

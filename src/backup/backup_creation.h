@@ -15,6 +15,7 @@ struct CreationOptions {
   std::optional<uint32_t> keep_count;
   bool is_full = false;  // Shares no object with the earlier backups.
   std::function<void(uint64_t offset, uint64_t size_bytes)> report_progress;
+  size_t max_manifest_size = kGiB;  // Half of what a reader can parse.
 };
 
 struct CreatedBackup {
@@ -24,7 +25,9 @@ struct CreatedBackup {
 
 // Adds `source` to a repository that its cluster has claimed, or finds it there. It uploads the
 // blocks that differ from the volume's newest backup, or all if that one's snapshot is gone, except
-// for those that an earlier attempt has uploaded. It may be cancelled at any point.
+// for those that an earlier attempt has uploaded. It also uploads the blocks of objects that the
+// repository has lost, so that no backup expires for one that lacks an object. It may be cancelled
+// at any point.
 Task<Result<CreatedBackup>> create_backup(Repository& repository, SnapshotSource& source,
                                           CreationOptions options);
 

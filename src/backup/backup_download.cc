@@ -1,5 +1,7 @@
 #include "backup/backup_download.h"
 
+#include <algorithm>
+
 #include "backup/region_index.h"
 #include "backup/volume_history.h"
 #include "runtime/transfer_window.h"
@@ -103,6 +105,19 @@ Task<Status> verify_backup(Repository& repository, format::Backup backup,
     }
   }
   co_return co_await window.finish_transfers();
+}
+
+Task<Status> verify_name_entry(Repository& repository, format::Backup backup) {
+  const std::string entry = format_name_entry(repository, backup);
+  CO_ASSIGN_OR_RETURN(const auto ids, co_await repository.list_numbers(
+                                          format_name_directory(repository, backup.volume_name())));
+  if (!std::ranges::binary_search(ids, backup.volume_id())) {
+    co_return make_error(ErrorCode::kNotFound,
+                         "{} is missing, so only id:vol-{:016x} names the volume until its next "
+                         "full backup",
+                         repository.format_address(entry), backup.volume_id());
+  }
+  co_return Status();
 }
 
 }  // namespace caldera::backup

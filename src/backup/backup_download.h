@@ -53,4 +53,7 @@ class BackupDownload {
 Task<Status> verify_backup(Repository& repository, format::Backup backup,
                            std::set<std::string>& verified_names);
 
+// Fails with kNotFound unless the name of the backup's volume leads to it.
+Task<Status> verify_name_entry(Repository& repository, format::Backup backup);
+
 }  // namespace caldera::backup

@@ -8,7 +8,7 @@
 
 namespace caldera::backup {
 
-// Named, immutable objects. Reads and listings show every completed change. The calls block, are
+// Named objects. Reads and listings show every completed change. The calls block, are
 // thread-safe, and return early after a stop request. A failed change may have taken effect.
 class ObjectStore {
  public:
@@ -20,6 +20,10 @@ class ObjectStore {
   // Atomic. Fails with kAlreadyExists, also if a retry finds the object of its first attempt.
   virtual Status create_object(const std::string& name, std::string_view contents,
                                std::stop_token stop) = 0;
+
+  // Also succeeds if the object exists.
+  virtual Status replace_object(const std::string& name, std::string_view contents,
+                                std::stop_token stop) = 0;
 
   // Fails with kNotFound only if the object does not exist.
   virtual Result<std::string> read_object(const std::string& name, std::stop_token stop) = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/algorithm/hex.hpp>
 #include <charconv>
+#include <ranges>
 
 #include "base/counters.h"
 #include "base/log.h"
@@ -23,17 +24,40 @@ bool is_hexadecimal(std::string_view text, size_t length) {
   return text.size() == length && text.find_first_not_of("0123456789abcdef") == std::string::npos;
 }
 
+// A server may also deny the read of a missing object, if its policy limits listings to a prefix.
+bool is_descriptor_unreadable(const Result<format::Descriptor>& descriptor) {
+  return is_object_lost(descriptor) || has_error(descriptor, ErrorCode::kPermissionDenied);
+}
+
 }  // namespace
 
+// No backup depends on the descriptor, so the manifests decide on the key and the cluster.
+Task<Result<std::optional<format::Manifest>>> Repository::read_any_manifest() {
+  CO_ASSIGN_OR_RETURN(const auto volume_ids, co_await list_numbers(kManifestsDirectory));
+  for (const uint64_t id : volume_ids) {
+    CO_ASSIGN_OR_RETURN(const auto sequences, co_await list_numbers(format_manifest_directory(id)));
+    for (const uint64_t sequence : std::views::reverse(sequences)) {
+      auto manifest = co_await read_message<format::Manifest>(format_manifest_name(id, sequence));
+      if (!is_object_lost(manifest)) {
+        co_return manifest;
+      }
+    }
+  }
+  co_return std::nullopt;
+}
+
 Task<Status> Repository::check_readable() {
-  const auto descriptor = co_await read_object(kDescriptorName);
-  if (!has_error(descriptor, ErrorCode::kNotFound) && !has_error(descriptor, ErrorCode::kCorrupt)) {
+  const auto descriptor = co_await read_message<format::Descriptor>(kDescriptorName);
+  if (!is_descriptor_unreadable(descriptor)) {
     CO_RETURN_IF_ERROR(descriptor);
     co_return Status();
   }
-  // No backup depends on the descriptor.
-  CO_ASSIGN_OR_RETURN(const auto volume_ids, co_await list_numbers(kManifestsDirectory));
-  if (volume_ids.empty()) {
+  const auto manifest = co_await read_any_manifest();
+  if (!is_object_lost(descriptor) && !(manifest && *manifest)) {
+    co_return std::unexpected(descriptor.error());
+  }
+  CO_RETURN_IF_ERROR(manifest);
+  if (!*manifest) {
     co_return make_error(ErrorCode::kNotFound, "{} has no backups", format_address());
   }
   log_warning("repository descriptor unreadable", {{"error", descriptor.error()}});
@@ -44,46 +68,65 @@ Task<Status> Repository::claim_for_cluster(std::string cluster_uuid) {
   format::Descriptor descriptor;
   descriptor.set_cluster_uuid(cluster_uuid);
   auto stored = co_await read_message<format::Descriptor>(kDescriptorName);
-  if (has_error(stored, ErrorCode::kNotFound)) {
+  if (is_descriptor_unreadable(stored)) {
+    CO_ASSIGN_OR_RETURN(const auto manifest, co_await read_any_manifest());
+    if (manifest) {
+      CO_RETURN_IF_ERROR(check_same_cluster(*this, manifest->cluster_uuid(), cluster_uuid));
+    }
     CO_RETURN_IF_ERROR(co_await ensure_object(kDescriptorName, descriptor.SerializeAsString()));
     stored = co_await read_message<format::Descriptor>(kDescriptorName);
   }
   CO_RETURN_IF_ERROR(stored);
-  if (stored->cluster_uuid() != cluster_uuid) {
-    co_return make_error(ErrorCode::kConflict,
-                         "{} has the backups of another cluster: use another prefix",
-                         format_address());
-  }
+  CO_RETURN_IF_ERROR(check_same_cluster(*this, stored->cluster_uuid(), cluster_uuid));
   const Status probe = co_await create_object(kDescriptorName, descriptor.SerializeAsString());
   if (!has_error(probe, ErrorCode::kAlreadyExists)) {
     CO_RETURN_IF_ERROR(probe);
     co_return make_error(ErrorCode::kUnsupported,
                          "the server of {} ignores the header If-None-Match, without which two "
-                         "writers could damage a backup",
+                         "writers could damage a backup; Ceph 16 does so in a versioned bucket",
                          format_address());
   }
   cluster_uuid_ = std::move(cluster_uuid);
   co_return Status();
 }
 
-Task<Status> Repository::create_object(std::string name, std::string plaintext) {
-  std::string encoded = co_await executor_.call_function(
-      [key = key_, name, plaintext = std::move(plaintext)](const std::stop_token&) {
-        return encode_object(key, name, plaintext);
-      });
-  const size_t byte_count = encoded.size();
-  co_await wait_for_bandwidth(byte_count);
+Task<std::shared_ptr<const std::string>> Repository::encode_plaintext(std::string name,
+                                                                      std::string plaintext) {
+  return executor_.call_function([key = key_, name = std::move(name),
+                                  plaintext = std::move(plaintext)](const std::stop_token&) {
+    return std::make_shared<const std::string>(encode_object(key, name, plaintext));
+  });
+}
+
+Task<Status> Repository::write_object(WriteMethod method, std::string name,
+                                      std::shared_ptr<const std::string> encoded) {
+  co_await wait_for_bandwidth(encoded->size());
   CO_RETURN_IF_ERROR(co_await executor_.call_function(
-      [store = store_, name, encoded = std::move(encoded)](std::stop_token stop) {
-        return store->create_object(name, encoded, std::move(stop));
+      [store = store_, method, name = std::move(name), encoded](std::stop_token stop) {
+        return std::invoke(method, *store, name, *encoded, std::move(stop));
       }));
-  kUploadedBytes.add(byte_count);
+  kUploadedBytes.add(encoded->size());
   co_return Status();
 }
 
+Task<Status> Repository::create_object(std::string name, std::string plaintext) {
+  auto encoded = co_await encode_plaintext(name, std::move(plaintext));
+  co_return co_await write_object(&ObjectStore::create_object, std::move(name), std::move(encoded));
+}
+
 Task<Status> Repository::ensure_object(std::string name, std::string plaintext) {
-  const Status status = co_await create_object(std::move(name), std::move(plaintext));
-  co_return has_error(status, ErrorCode::kAlreadyExists) ? Status() : status;
+  const auto encoded = co_await encode_plaintext(name, std::move(plaintext));
+  const Status status = co_await write_object(&ObjectStore::create_object, name, encoded);
+  if (!has_error(status, ErrorCode::kAlreadyExists)) {
+    co_return status;
+  }
+  const Result<std::string> stored = co_await read_object(name);
+  if (!is_object_lost(stored)) {
+    CO_RETURN_IF_ERROR(stored);
+    co_return Status();
+  }
+  log_warning("backup object replaced", {{"error", stored.error()}});
+  co_return co_await write_object(&ObjectStore::replace_object, name, encoded);
 }
 
 Task<Result<std::string>> Repository::read_object(std::string name) {
@@ -160,6 +203,21 @@ std::string format_data_name(uint64_t volume_id, const format::ObjectReference& 
 std::string format_name_directory(const Repository& repository, std::string_view volume_name) {
   return "names/" +
          boost::algorithm::hex_lower(repository.derive_id(fmt::format("name {}", volume_name)));
+}
+
+std::string format_name_entry(const Repository& repository, const format::Backup& backup) {
+  return format_name_directory(repository, backup.volume_name()) + "/" +
+         format_number(backup.volume_id());
+}
+
+Status check_same_cluster(const Repository& repository, std::string_view stored_uuid,
+                          std::string_view cluster_uuid) {
+  if (!stored_uuid.empty() && stored_uuid != cluster_uuid) {
+    return make_error(ErrorCode::kConflict,
+                      "{} has the backups of another cluster: use another prefix",
+                      repository.format_address());
+  }
+  return {};
 }
 
 Task<Result<std::vector<format::ObjectReference>>> list_data_objects(Repository& repository,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "backup/blocking_executor.h"
 #include "backup/object_codec.h"
@@ -51,7 +52,8 @@ class Repository {
   Task<Result<std::vector<std::string>>> list_directory(std::string directory);
   Task<Status> delete_objects(std::vector<std::string> names);
 
-  // For an object whose name determines its contents: succeeds if it exists.
+  // For an object whose name determines its contents. One that exists may be the rest of an
+  // interrupted upload, so it is read, and replaced if it is damaged.
   Task<Status> ensure_object(std::string name, std::string plaintext);
 
   template <typename Message>
@@ -64,6 +66,15 @@ class Repository {
   Task<Result<std::vector<uint64_t>>> list_numbers(std::string directory);
 
  private:
+  using WriteMethod = Status (ObjectStore::*)(const std::string&, std::string_view,
+                                              std::stop_token);
+
+  Task<std::shared_ptr<const std::string>> encode_plaintext(std::string name,
+                                                            std::string plaintext);
+  Task<Status> write_object(WriteMethod method, std::string name,
+                            std::shared_ptr<const std::string> encoded);
+  // Returns nullopt if no manifest is intact.
+  Task<Result<std::optional<format::Manifest>>> read_any_manifest();
   Task<> wait_for_bandwidth(uint64_t byte_count);
 
   std::shared_ptr<ObjectStore> store_;
@@ -76,6 +87,11 @@ class Repository {
   Instant paced_time_ = Instant::min();  // The bandwidth until then is used.
 };
 
+template <typename T>
+bool is_object_lost(const Result<T>& result) {
+  return has_error(result, ErrorCode::kNotFound) || has_error(result, ErrorCode::kCorrupt);
+}
+
 inline constexpr const char* kManifestsDirectory = "manifests";
 
 std::string format_number(uint64_t number);
@@ -86,6 +102,11 @@ std::string format_data_name(uint64_t volume_id, const format::ObjectReference& 
 
 // Its entries are the identifiers of the volumes that had a backup under `volume_name`.
 std::string format_name_directory(const Repository& repository, std::string_view volume_name);
+std::string format_name_entry(const Repository& repository, const format::Backup& backup);
+
+// Fails with kConflict. The manifest of a volume that never had a backup names no cluster.
+Status check_same_cluster(const Repository& repository, std::string_view stored_uuid,
+                          std::string_view cluster_uuid);
 
 // Returns the packs and indexes that were written for the manifest `sequence`.
 Task<Result<std::vector<format::ObjectReference>>> list_data_objects(Repository& repository,

@@ -25,7 +25,7 @@ namespace {
 using CurlNumber = long;
 // NOLINTEND(google-runtime-int)
 
-constexpr size_t kMaxResponseSize = 256 * kMiB;
+constexpr size_t kMaxResponseSize = 2 * kGiB;  // The limit of a protobuf message.
 constexpr Backoff kRetryBackoff{50ms, 2s};
 
 const Counter kRequests("s3_requests");
@@ -67,10 +67,25 @@ size_t append_body(const char* data, size_t /*size*/, size_t length, void* outpu
   return length;
 }
 
-int check_stop(void* stop, curl_off_t /*download_total*/, curl_off_t /*downloaded*/,
-               curl_off_t /*upload_total*/, curl_off_t /*uploaded*/) {
-  return static_cast<const std::stop_token*>(stop)->stop_requested() ? 1 : 0;
-}
+// Ends an attempt after a stop request, or after `timeout` without a single byte.
+struct ProgressMonitor {
+  static int check_progress(void* argument, curl_off_t /*download_total*/, curl_off_t downloaded,
+                            curl_off_t /*upload_total*/, curl_off_t uploaded) {
+    auto& monitor = *static_cast<ProgressMonitor*>(argument);
+    const auto now = std::chrono::steady_clock::now();
+    if (std::exchange(monitor.byte_count, downloaded + uploaded) != downloaded + uploaded) {
+      monitor.progress_time = now;
+    }
+    monitor.has_timed_out = now - monitor.progress_time >= monitor.timeout;
+    return monitor.has_timed_out || monitor.stop.stop_requested() ? 1 : 0;
+  }
+
+  const std::stop_token& stop;
+  Duration timeout;
+  curl_off_t byte_count = 0;
+  std::chrono::steady_clock::time_point progress_time = std::chrono::steady_clock::now();
+  bool has_timed_out = false;
+};
 
 Attempt attempt_request(const CurlLibrary& curl, const S3Options& options, const S3Request& request,
                         const curl_slist* headers, const std::stop_token& stop) {
@@ -93,6 +108,7 @@ Attempt attempt_request(const CurlLibrary& curl, const S3Options& options, const
   set_option(CURLOPT_PASSWORD, options.secret_access_key.c_str());
   if (!options.authority_path.empty()) {
     set_option(CURLOPT_CAINFO, options.authority_path.c_str());
+    set_option(CURLOPT_CAPATH, nullptr);  // Its default adds the system's certificates.
   }
   set_option(CURLOPT_HTTPHEADER, headers);
   set_option(CURLOPT_CUSTOMREQUEST, request.method.c_str());
@@ -102,17 +118,20 @@ Attempt attempt_request(const CurlLibrary& curl, const S3Options& options, const
     set_option(CURLOPT_POSTFIELDS, request.body.empty() ? "" : &request.body.front());
   }
   set_option(CURLOPT_CONNECTTIMEOUT, timeout_seconds);
-  set_option(CURLOPT_LOW_SPEED_LIMIT, CurlNumber{1});
-  set_option(CURLOPT_LOW_SPEED_TIME, timeout_seconds);
   set_option(CURLOPT_WRITEFUNCTION, append_body);
   set_option(CURLOPT_WRITEDATA, &attempt.response.body);
   set_option(CURLOPT_NOPROGRESS, CurlNumber{0});
-  set_option(CURLOPT_XFERINFOFUNCTION, check_stop);
-  set_option(CURLOPT_XFERINFODATA, &stop);
+  ProgressMonitor monitor{stop, timeout_seconds * 1s};
+  set_option(CURLOPT_XFERINFOFUNCTION, ProgressMonitor::check_progress);
+  set_option(CURLOPT_XFERINFODATA, &monitor);
   set_option(CURLOPT_ERRORBUFFER, attempt.error_text.data());
   if (attempt.code == CURLE_OK) {
     kRequests.add();
     attempt.code = curl.easy_perform(handle.get());
+  }
+  if (monitor.has_timed_out) {
+    attempt.error_text = {};
+    attempt.code = CURLE_OPERATION_TIMEDOUT;
   }
   curl.easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &attempt.http_status);
   curl_off_t content_length = 0;
@@ -149,20 +168,35 @@ Error make_request_error(const CurlLibrary& curl, const S3Request& request,
   if (status == 507 || code.contains("Quota")) {
     return describe(ErrorCode::kNoSpace, "the bucket is full");
   }
-  if (status >= 500 || status == 409 || status == 429 || code == "RequestTimeout") {
-    return describe(ErrorCode::kBusy, "the server failed");
-  }
-  if (status == 412) {
+  if (status == 412 || code == "PreconditionFailed") {
     return describe(ErrorCode::kAlreadyExists, "another object has that name");
   }
-  if (code == "NoSuchKey" || (status == 404 && request.method == "HEAD")) {
+  if ((status < 500 && code == "NoSuchKey") || (status == 404 && request.method == "HEAD")) {
     return describe(ErrorCode::kNotFound, "the object is missing");
+  }
+  if (code == "NoSuchUpload") {
+    return describe(ErrorCode::kNotFound, "the upload has ended");
+  }
+  if (status >= 500 || status == 409 || status == 429 || code == "RequestTimeout" ||
+      status / 100 == 2) {
+    return describe(ErrorCode::kBusy, "the server failed");
   }
   if (status == 401 || status == 403) {
     return describe(ErrorCode::kPermissionDenied, "the server denied access");
   }
   return describe(ErrorCode::kIo, code == "NoSuchBucket" ? "the bucket does not exist"
                                                          : "the server refused the request");
+}
+
+bool has_succeeded(const S3Request& request, const Attempt& attempt) {
+  if (attempt.code != CURLE_OK || attempt.http_status / 100 != 2) {
+    return false;
+  }
+  if (request.result_element.empty()) {
+    return true;
+  }
+  const auto results = find_xml_values(attempt.response.body, request.result_element);
+  return results && !results->empty();
 }
 
 // Returns false after a stop request.
@@ -201,11 +235,12 @@ Result<S3Response> send_s3_request(const S3Options& options, const S3Request& re
   const auto deadline = std::chrono::steady_clock::now() + options.timeout;
   for (size_t failure_count = 1;; ++failure_count) {
     Attempt attempt = attempt_request(*curl, options, request, headers.get(), stop);
-    if (attempt.code == CURLE_OK && attempt.http_status / 100 == 2) {
+    if (has_succeeded(request, attempt)) {
       return std::move(attempt.response);
     }
     const Error error = make_request_error(*curl, request, attempt);
-    if (error.code != ErrorCode::kBusy || std::chrono::steady_clock::now() >= deadline ||
+    if (error.code != ErrorCode::kBusy ||
+        (failure_count > 1 && std::chrono::steady_clock::now() >= deadline) ||
         !sleep_unless_stopped(kRetryBackoff.get_delay(failure_count), stop)) {
       return make_error(error.code == ErrorCode::kBusy ? ErrorCode::kIo : error.code,
                         "{} {} at {}: {}", request.method, format_s3_address(request.address),

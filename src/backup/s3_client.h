@@ -28,6 +28,9 @@ struct S3Request {
   std::map<std::string, std::string> query;  // libcurl 7.88 signs only sorted parameters correctly.
   std::vector<std::string> headers;
   std::string_view body;
+  // If set, only a response with this root element is a success. S3 may send the status 200 before
+  // it knows the result.
+  std::string result_element;
 };
 
 struct S3Response {
@@ -36,9 +39,10 @@ struct S3Response {
   uint64_t content_length = 0;
 };
 
-// Repeats `request` after connection failures and server errors, and then fails with kIo. Fails
-// with kNotFound for a missing object, kAlreadyExists for a failed precondition, kNoSpace for a
-// full bucket, and kPermissionDenied. Each thread keeps its connection.
+// Repeats `request` after connection failures and server errors, at least once, and then fails with
+// kIo. Fails with kNotFound for a missing object or upload, kAlreadyExists for a failed
+// precondition, kNoSpace for a full bucket, and kPermissionDenied. Each thread keeps its
+// connection.
 Result<S3Response> send_s3_request(const S3Options& options, const S3Request& request,
                                    const std::stop_token& stop = {});
 

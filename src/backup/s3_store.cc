@@ -19,6 +19,12 @@ class S3Store final : public ObjectStore {
     return {};
   }
 
+  Status replace_object(const std::string& name, std::string_view contents,
+                        std::stop_token stop) override {
+    RETURN_IF_ERROR(send_s3_request(options_, {"PUT", get_address(name), {}, {}, contents}, stop));
+    return {};
+  }
+
   Result<std::string> read_object(const std::string& name, std::stop_token stop) override {
     ASSIGN_OR_RETURN(S3Response response,
                      send_s3_request(options_, {"GET", get_address(name)}, stop));
@@ -30,6 +36,7 @@ class S3Store final : public ObjectStore {
     const std::string prefix = get_address(directory).key + "/";
     S3Request request{
         "GET", {address_.bucket}, {{"delimiter", "/"}, {"list-type", "2"}, {"prefix", prefix}}};
+    request.result_element = "ListBucketResult";
     std::vector<std::string> names;
     while (true) {
       ASSIGN_OR_RETURN(const S3Response page, send_s3_request(options_, request, stop));

@@ -69,6 +69,30 @@ Task<Status> delete_unused_objects(Repository& repository, const VolumeHistory& 
   co_return Status();
 }
 
+Task<Result<std::vector<format::Backup>>> attempt_expiry(Repository& repository,
+                                                         uint32_t keep_count,
+                                                         VolumeHistory history) {
+  std::vector<format::Backup> expired(history.manifest.backups().begin(),
+                                      history.manifest.backups().end());
+  format::Manifest manifest = make_next_manifest(history);
+  expire_oldest_backups(manifest, keep_count);
+  expired.resize(expired.size() - manifest.backups_size());
+  // Only a commit proves that no writer will use the objects of the next sequence.
+  CO_ASSIGN_OR_RETURN(
+      const auto leftovers,
+      co_await list_data_objects(repository, history.volume_id, history.get_sequence() + 1));
+  if (!expired.empty() || !leftovers.empty()) {
+    CO_RETURN_IF_ERROR(co_await commit_manifest(repository, history, std::move(manifest)));
+  } else if (history.sequences.empty()) {
+    co_return expired;
+  } else {
+    CO_RETURN_IF_ERROR(co_await confirm_history(repository, history));
+  }
+  CO_RETURN_IF_ERROR(co_await delete_garbage(repository, history));
+  CO_RETURN_IF_ERROR(co_await delete_unused_objects(repository, history));
+  co_return expired;
+}
+
 }  // namespace
 
 Task<Result<VolumeHistory>> load_history(Repository& repository, uint64_t volume_id) {
@@ -170,19 +194,9 @@ Task<Status> delete_garbage(Repository& repository, const VolumeHistory& history
 
 Task<Result<std::vector<format::Backup>>> expire_backups(Repository& repository, uint64_t volume_id,
                                                          uint32_t keep_count) {
-  CO_ASSIGN_OR_RETURN(VolumeHistory history, co_await load_history(repository, volume_id));
-  std::vector<format::Backup> expired(history.manifest.backups().begin(),
-                                      history.manifest.backups().end());
-  format::Manifest manifest = make_next_manifest(history);
-  expire_oldest_backups(manifest, keep_count);
-  expired.resize(expired.size() - manifest.backups_size());
-  // A commit would make a running backup start again, and needs space.
-  CO_RETURN_IF_ERROR(co_await (expired.empty() && keep_count != 0
-                                   ? confirm_history(repository, history)
-                                   : commit_manifest(repository, history, std::move(manifest))));
-  CO_RETURN_IF_ERROR(co_await delete_garbage(repository, history));
-  CO_RETURN_IF_ERROR(co_await delete_unused_objects(repository, history));
-  co_return expired;
+  co_return co_await change_history(repository, volume_id, [&](VolumeHistory history) {
+    return attempt_expiry(repository, keep_count, std::move(history));
+  });
 }
 
 }  // namespace caldera::backup

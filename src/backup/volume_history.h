@@ -22,6 +22,26 @@ struct VolumeHistory {
 // The history is empty for an unknown volume.
 Task<Result<VolumeHistory>> load_history(Repository& repository, uint64_t volume_id);
 
+// Runs the Task `change(history)`, and again with the newest history while it fails with kBusy.
+// Only the failures after which no writer has committed count toward the limit.
+template <typename Function>
+std::invoke_result_t<Function, VolumeHistory> change_history(Repository& repository,
+                                                             uint64_t volume_id, Function change) {
+  constexpr int kMaxAttemptCount = 5;
+  uint64_t sequence = 0;
+  for (int attempt_count = 1;; ++attempt_count) {
+    CO_ASSIGN_OR_RETURN(VolumeHistory history, co_await load_history(repository, volume_id));
+    if (history.get_sequence() > sequence) {
+      sequence = history.get_sequence();
+      attempt_count = 1;
+    }
+    auto result = co_await change(std::move(history));
+    if (!has_error(result, ErrorCode::kBusy) || attempt_count == kMaxAttemptCount) {
+      co_return result;
+    }
+  }
+}
+
 // Returns the manifest that has the regions of `backup`.
 Task<Result<format::Manifest>> load_backup_manifest(Repository& repository, format::Backup backup);
 
@@ -45,7 +65,7 @@ Task<Status> confirm_history(Repository& repository, VolumeHistory& history);
 Task<Status> delete_garbage(Repository& repository, const VolumeHistory& history);
 
 // Keeps the newest `keep_count` backups, and returns the others. It also reads all their indexes,
-// and deletes the objects that failed writers have left.
+// and deletes the objects that failed writers have left. A running backup then starts again.
 Task<Result<std::vector<format::Backup>>> expire_backups(Repository& repository, uint64_t volume_id,
                                                          uint32_t keep_count);
 

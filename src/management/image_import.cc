@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
 #include "management/attachments.h"
 #include "management/snapshots.h"
 #include "management/volumes.h"
 #include "nbd/reconnecting_client.h"
 #include "protocol/geometry.h"
+#include "protocol/import_name.h"
 
 namespace caldera::management {
 namespace {
@@ -168,8 +168,7 @@ Task<Result<uint64_t>> import_image(Context context, Network& nbd_network, TlsSt
                                     ImageSource& image, std::string name,
                                     Interruption interruption) {
   const RenewableContext steps(context);
-  const std::string partial_prefix =
-      fmt::format("import-{:08x}-", compute_checksum(to_bytes(name)));
+  const std::string partial_prefix = format_import_prefix(name);
   CO_RETURN_IF_ERROR(co_await prepare_import(steps, name, partial_prefix));
   const std::string partial_name = make_temporary_name(context, partial_prefix);
   CO_RETURN_IF_ERROR(co_await create_volumes(steps.renew_deadline(), {partial_name},

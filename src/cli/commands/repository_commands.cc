@@ -199,6 +199,12 @@ Task<Result<TransferResult>> download_backup(Context context, EventLoop& loop,
                                    progress);
 }
 
+Task<bool> has_expired(Repository& repository, const Backup& backup) {
+  const auto history = co_await backup::load_history(repository, backup.volume_id());
+  co_return history && history->get_sequence() > backup.sequence() &&
+      std::ranges::count(history->manifest.backups(), backup.sequence(), &Backup::sequence) == 0;
+}
+
 // Damage does not end the verification, so that the output lists every good backup.
 Task<Status> verify_backups(Repository& repository, const GlobalOptions& options,
                             std::optional<management::SnapshotName> name) {
@@ -224,8 +230,14 @@ Task<Status> verify_backups(Repository& repository, const GlobalOptions& options
     if (index > 0 && list.backups[index - 1].volume_id() != backup.volume_id()) {
       verified_names.clear();
     }
-    const Status status = co_await backup::verify_backup(repository, backup, verified_names);
-    if (has_error(status, ErrorCode::kCorrupt) || has_error(status, ErrorCode::kNotFound)) {
+    Status status = co_await backup::verify_backup(repository, backup, verified_names);
+    if (status && verified_names.insert(backup::format_name_entry(repository, backup)).second) {
+      status = co_await backup::verify_name_entry(repository, backup);
+    }
+    if (backup::is_object_lost(status)) {
+      if (!name && co_await has_expired(repository, backup)) {
+        continue;
+      }
       list.errors.push_back(
           {ErrorCode::kCorrupt,
            fmt::format("{} cannot be restored: {}", format_backup_name(backup), status.error())});

@@ -21,6 +21,35 @@ Status check_names_object(const S3Address& address) {
   return {};
 }
 
+// Some servers ignore If-None-Match in the completion of an upload, so exports that complete the
+// same object exclude each other with this one.
+S3Address get_lock_address(const S3Address& address) {
+  return {address.bucket, address.key + ".caldera-lock"};
+}
+
+std::unexpected<Error> make_lock_error(const S3Address& address) {
+  return make_error(ErrorCode::kAlreadyExists,
+                    "another export is completing {}; if none is running, delete {}",
+                    format_s3_address(address), format_s3_address(get_lock_address(address)));
+}
+
+Result<bool> has_object(const S3Options& options, const S3Address& address) {
+  const auto object = send_s3_request(options, {"HEAD", address});
+  if (has_error(object, ErrorCode::kNotFound)) {
+    return false;
+  }
+  RETURN_IF_ERROR(object);
+  return true;
+}
+
+Status check_object_absent(const S3Options& options, const S3Address& address) {
+  ASSIGN_OR_RETURN(const bool exists, has_object(options, address));
+  if (exists) {
+    return make_error(ErrorCode::kAlreadyExists, "{} already exists", format_s3_address(address));
+  }
+  return {};
+}
+
 class MultipartUpload final : public OutputStream {
  public:
   MultipartUpload(S3Options options, S3Address address, std::string upload_id, uint64_t part_size)
@@ -33,6 +62,9 @@ class MultipartUpload final : public OutputStream {
     if (!is_committed_) {
       options_.timeout = 2s;
       std::ignore = send_s3_request(options_, {"DELETE", address_, {{"uploadId", upload_id_}}});
+    }
+    if (has_lock_) {
+      std::ignore = send_s3_request(options_, {"DELETE", get_lock_address(address_)});
     }
   }
 
@@ -50,23 +82,51 @@ class MultipartUpload final : public OutputStream {
 
   Status commit() override {
     RETURN_IF_ERROR(upload_part());
-    const std::string body =
-        fmt::format("<CompleteMultipartUpload>{}</CompleteMultipartUpload>", part_list_);
-    ASSIGN_OR_RETURN(
-        const S3Response response,
-        send_s3_request(
-            options_, {"POST", address_, {{"uploadId", upload_id_}}, {"If-None-Match: *"}, body}));
-    // This request may also fail with the status 200.
-    ASSIGN_OR_RETURN(const auto codes, backup::find_xml_values(response.body, "Error.Code"));
-    if (!codes.empty()) {
-      return make_error(ErrorCode::kIo, "the server did not complete {}: code {:?}",
-                        format_s3_address(address_), codes.front());
-    }
+    RETURN_IF_ERROR(acquire_lock());
+    RETURN_IF_ERROR(check_object_absent(options_, address_));
+    RETURN_IF_ERROR(complete_upload());
     is_committed_ = true;
     return {};
   }
 
  private:
+  // The contents tell whether a repeated request has met the lock of its own first attempt.
+  Status acquire_lock() {
+    const S3Address lock_address = get_lock_address(address_);
+    const auto creation =
+        send_s3_request(options_, {"PUT", lock_address, {}, {"If-None-Match: *"}, upload_id_});
+    if (!has_error(creation, ErrorCode::kAlreadyExists)) {
+      RETURN_IF_ERROR(creation);
+      has_lock_ = true;
+    }
+    const auto lock = send_s3_request(options_, {"GET", lock_address});
+    if (!has_error(lock, ErrorCode::kNotFound)) {
+      RETURN_IF_ERROR(lock);
+    }
+    has_lock_ = lock && lock->body == upload_id_;
+    return has_lock_ ? Status() : make_lock_error(address_);
+  }
+
+  Status complete_upload() {
+    const std::string body =
+        fmt::format("<CompleteMultipartUpload>{}</CompleteMultipartUpload>", part_list_);
+    const auto response = send_s3_request(options_, {"POST",
+                                                     address_,
+                                                     {{"uploadId", upload_id_}},
+                                                     {"If-None-Match: *"},
+                                                     body,
+                                                     "CompleteMultipartUploadResult"});
+    // An attempt whose response was lost may have completed it, and so have ended the upload.
+    if (has_error(response, ErrorCode::kNotFound)) {
+      const auto object = send_s3_request(options_, {"HEAD", address_});
+      if (object && object->content_length == uploaded_bytes_) {
+        return {};
+      }
+    }
+    RETURN_IF_ERROR(response);
+    return {};
+  }
+
   Status upload_part() {
     const std::string number = std::to_string(part_count_ + 1);
     ASSIGN_OR_RETURN(
@@ -75,6 +135,7 @@ class MultipartUpload final : public OutputStream {
             options_,
             {"PUT", address_, {{"partNumber", number}, {"uploadId", upload_id_}}, {}, part_}));
     ++part_count_;
+    uploaded_bytes_ += part_.size();
     part_list_ += fmt::format("<Part><PartNumber>{}</PartNumber><ETag>{}</ETag></Part>", number,
                               response.etag);
     part_.clear();
@@ -88,6 +149,8 @@ class MultipartUpload final : public OutputStream {
   std::string part_;
   uint32_t part_count_ = 0;
   std::string part_list_;
+  uint64_t uploaded_bytes_ = 0;
+  bool has_lock_ = false;
   bool is_committed_ = false;
 };
 
@@ -126,13 +189,15 @@ Result<std::unique_ptr<OutputStream>> create_s3_image(const S3Options& options,
                       "create'",
                       size_bytes, kMaxObjectSize);
   }
-  if (const auto object = send_s3_request(options, {"HEAD", address});
-      !has_error(object, ErrorCode::kNotFound)) {
-    RETURN_IF_ERROR(object);
-    return make_error(ErrorCode::kAlreadyExists, "{} already exists", format_s3_address(address));
+  RETURN_IF_ERROR(check_object_absent(options, address));
+  ASSIGN_OR_RETURN(const bool is_locked, has_object(options, get_lock_address(address)));
+  if (is_locked) {
+    return make_lock_error(address);
   }
-  ASSIGN_OR_RETURN(const S3Response response,
-                   send_s3_request(options, {"POST", address, {{"uploads", ""}}}));
+  ASSIGN_OR_RETURN(
+      const S3Response response,
+      send_s3_request(
+          options, {"POST", address, {{"uploads", ""}}, {}, {}, "InitiateMultipartUploadResult"}));
   ASSIGN_OR_RETURN(const auto ids, backup::find_xml_values(
                                        response.body, "InitiateMultipartUploadResult.UploadId"));
   if (ids.empty()) {

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "metadata/shard/queries.h"
+#include "protocol/import_name.h"
 #include "protocol/trash_name.h"
 
 namespace caldera {
@@ -55,7 +56,8 @@ Result<proto::ListBackupStatesResponse> queries::list_backup_states(
   const auto add_volume = [&](VolumeId id, const VolumeState& volume) {
     const BackupPosition position =
         find_backup_position(volume, request.schedule(), request.repository());
-    if (!is_trash_name(volume.name) &&
+    // An import deletes the snapshots of its incomplete data.
+    if (!is_trash_name(volume.name) && !is_import_name(volume.name) &&
         (position.next != nullptr || volume.name.starts_with(request.volume_prefix()))) {
       proto::BackupState& output = *response.add_states();
       output.set_volume(id.value);

@@ -28,6 +28,13 @@ class MemoryStore final : public ObjectStore {
     return inject_failure();
   }
 
+  Status replace_object(const std::string& name, std::string_view contents,
+                        std::stop_token /*stop*/) override {
+    RETURN_IF_ERROR(inject_failure());
+    objects[name] = contents;
+    return inject_failure();
+  }
+
   Result<std::string> read_object(const std::string& name, std::stop_token /*stop*/) override {
     RETURN_IF_ERROR(inject_failure());
     if (!objects.contains(name)) {

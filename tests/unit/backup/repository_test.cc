@@ -186,10 +186,120 @@ TEST_F(RepositoryTest, RefusesAnotherClusterAnotherKeyAndAStoreThatOverwrites) {
 
   ASSERT_TRUE(run(back_up(take_snapshot())));
   store->objects.erase("repository");
+  EXPECT_TRUE(has_error(run(repository.claim_for_cluster("other")), ErrorCode::kConflict));
+  EXPECT_TRUE(has_error(run(other.claim_for_cluster("cluster")), ErrorCode::kPermissionDenied));
+  EXPECT_FALSE(store->objects.contains("repository"));
+
+  format::Descriptor descriptor;
+  descriptor.set_cluster_uuid("other");
+  ASSERT_TRUE(run(repository.create_object("repository", descriptor.SerializeAsString())));
   ASSERT_TRUE(run(repository.claim_for_cluster("other")));
   EXPECT_TRUE(has_error(run(back_up(take_snapshot())), ErrorCode::kConflict));
   store->overwrites_objects = true;
   EXPECT_TRUE(has_error(run(repository.claim_for_cluster("other")), ErrorCode::kUnsupported));
+}
+
+TEST_F(RepositoryTest, ManifestsOutrankADamagedDescriptorAndOneWithAnotherKey) {
+  ASSERT_TRUE(run(back_up(take_snapshot())));
+  store->objects["repository"].back() ^= 1;
+  EXPECT_TRUE(run(repository.claim_for_cluster("cluster")));
+  store->objects["repository"] = encode_object({2}, "repository", "");
+  EXPECT_TRUE(run(repository.check_readable()));
+}
+
+TEST_F(RepositoryTest, BackupAfterAMissingObjectRestores) {
+  for (const uint64_t region : {0, 1}) {  // The first has an index object.
+    for (uint64_t block = 0; block < (region == 0 ? 4000 : 2); block += 2) {
+      write_blocks(region * kRegionBlockCount + block, 1);
+    }
+  }
+  ASSERT_TRUE(run(back_up(take_snapshot())));
+  ASSERT_EQ(store->count_objects("data/"), 4);
+  const auto intact = store->objects;
+  const std::string name = take_snapshot();
+  for (const auto& [object, contents] : intact) {
+    store->objects = intact;
+    store->objects.erase(object.starts_with("data/") ? object : "");
+    const auto created = run(back_up(name, {.keep_count = 1}));
+    ASSERT_TRUE(created && created->backup.is_incremental());
+    EXPECT_THAT(expect_all_backups_restore(), ElementsAre(name)) << object;
+  }
+}
+
+TEST_F(RepositoryTest, TruncatedObjectsOfAnEarlierAttemptAreReplaced) {
+  for (uint64_t block = 0; block < 4000; block += 2) {
+    write_blocks(block, 1);
+  }
+  const std::string name = take_snapshot();
+  ASSERT_TRUE(run(back_up(name)));
+  store->objects.erase(format_manifest_name(kVolumeId, 1));
+  for (auto& [object, contents] : store->objects) {
+    contents.resize(object.starts_with("data/") ? contents.size() / 2 : contents.size());
+  }
+  ASSERT_TRUE(run(back_up(name)));
+  EXPECT_THAT(expect_all_backups_restore(), ElementsAre(name));
+}
+
+TEST_F(RepositoryTest, AcknowledgedUploadThatIsNotStoredIsRepeated) {
+  write_blocks(0, 10);
+  size_t lost_count = 0;
+  store->should_fail = [&] {
+    if (lost_count == 0) {
+      lost_count = std::erase_if(
+          store->objects, [](const auto& entry) { return entry.first.starts_with("data/"); });
+    }
+    return false;
+  };
+  ASSERT_TRUE(run(back_up(take_snapshot())));
+  store->should_fail = nullptr;
+  EXPECT_EQ(lost_count, 1);
+  EXPECT_EQ(expect_all_backups_restore().size(), 1);
+}
+
+TEST_F(RepositoryTest, OversizedManifestIsNotCommitted) {
+  write_blocks(0, 10);
+  const std::string first = take_snapshot();
+  ASSERT_TRUE(run(back_up(first)));
+  write_blocks(0, 10);
+  EXPECT_TRUE(has_error(run(back_up(take_snapshot(), {.keep_count = 1, .max_manifest_size = 50})),
+                        ErrorCode::kNoSpace));
+  EXPECT_THAT(expect_all_backups_restore(), ElementsAre(first));
+}
+
+TEST_F(RepositoryTest, ExpiryDeletesTheObjectsOfAFailedBackupAndBlocksNoLaterOne) {
+  for (const uint32_t keep_count : {0, 1}) {
+    const size_t object_count = store->count_objects("data/");
+    write_blocks(0, 10);
+    store->should_fail = [&] { return store->count_objects("data/") > object_count; };
+    ASSERT_FALSE(run(back_up(take_snapshot())));
+    run(executor.calls.join());
+    store->should_fail = nullptr;
+    EXPECT_EQ(run(find_only_volume(repository, "vm")), kVolumeId);
+    EXPECT_TRUE(run(expire_backups(repository, kVolumeId, keep_count)));
+    EXPECT_EQ(store->count_objects("data/"), object_count);
+    ASSERT_TRUE(run(back_up(take_snapshot())));
+  }
+  EXPECT_EQ(expect_all_backups_restore().size(), 2);
+}
+
+TEST_F(RepositoryTest, TenConcurrentWritersSucceed) {
+  std::vector<Task<Result<CreatedBackup>>> writers;
+  for (int index = 0; index < 10; ++index) {
+    write_blocks(index, 1);
+    writers.push_back(back_up(take_snapshot()));
+  }
+  for (const Result<CreatedBackup>& result : run(wait_for_all(std::move(writers)))) {
+    EXPECT_TRUE(result);
+  }
+  EXPECT_EQ(expect_all_backups_restore().size(), 10);
+}
+
+TEST_F(RepositoryTest, MissingNameEntryIsReportedUntilAFullBackup) {
+  const format::Backup backup = run(back_up(take_snapshot())).value().backup;
+  store->objects.erase(format_name_entry(repository, backup));
+  EXPECT_TRUE(has_error(run(verify_name_entry(repository, backup)), ErrorCode::kNotFound));
+  ASSERT_TRUE(run(back_up(take_snapshot(), {.is_full = true})));
+  EXPECT_TRUE(run(verify_name_entry(repository, backup)));
 }
 
 Task<Duration> measure_uploads(Repository& repository, std::string contents, int count) {

@@ -1,0 +1,11 @@
+# The trash and schedules expire data while a shard is lost
+
+Found by a model testing the operator's tools of release 0.4.0, on real processes. It is open.
+
+| Symptom | Cause |
+|---|---|
+| A trash entry expires while its shard has no quorum. `force-quorum` then deletes it, before `resume-reclamation`. | `delete_expired_volumes` logs the deletion during the outage. The reconciliation waits until all logged operations have finished. |
+| A run that started during the outage deletes snapshots of the recovered shard, before `resume-reclamation`. It needs a volume group that spans working shards. | `delete_expired_snapshots` checks the suspension once, and then calls the shard without a deadline. After the groups' snapshots, it does so for every shard. The shard does not check the suspension. |
+| While one shard has no quorum, `trash restore` of an entry in another shard times out. The entry is then deleted at its expiry time. | The restore lists the volumes of all shards, and the expiry needs only the entry's shard. |
+
+The tests are in `tests/integration/known_issues/test_expiry_during_recovery.py`.

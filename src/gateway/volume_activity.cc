@@ -62,6 +62,7 @@ Task<Result<proto::VolumeActivity>> get_volume_activity(
     volume.set_name(entry.name);
     volume.set_volume(activity->volume);
     volume.set_has_writer(activity->has_writer);
+    volume.set_has_only_relays(activity->direct_connection_count == 0);
     *volume.mutable_reads() = to_proto(activity->disk->reads);
     *volume.mutable_writes() = to_proto(activity->disk->writes);
     *volume.mutable_discards() = to_proto(activity->disk->discards);

@@ -23,6 +23,7 @@ class VolumeActivity {
   const std::shared_ptr<nbd::DiskState> disk = std::make_shared<nbd::DiskState>();
   std::atomic<uint64_t> volume;
   std::atomic<bool> has_writer;
+  std::atomic<uint32_t> direct_connection_count;  // Of the connections without a relay.
 };
 
 // Returns the counts of all threads of this process.

@@ -50,6 +50,7 @@ VolumeDevice::VolumeDevice(std::shared_ptr<OpenVolume> open_volume, ClientId cli
 }
 
 VolumeDevice::~VolumeDevice() {
+  open_volume_->activity.direct_connection_count -= is_direct_ ? 1 : 0;
   if (connection_->is_linked()) {
     open_volume_->lock.remove_connection(*connection_);
     publish_writer_presence();
@@ -81,6 +82,8 @@ bool VolumeDevice::is_isolated() const {
 
 Task<Status> VolumeDevice::begin_transmission(const nbd::Handshake& handshake) {
   const bool is_relay = handshake.is_liveness_requested;
+  is_direct_ = !is_relay;
+  open_volume_->activity.direct_connection_count += is_direct_ ? 1 : 0;
   const bool is_forwarded = !handshake.forwarder.empty();
   const bool has_group_address = !open_volume_->volume.get_group().address.empty();
   may_have_proxy_ = has_group_address || is_forwarded;

@@ -81,6 +81,7 @@ class VolumeDevice final : public nbd::BlockDevice {
   bool may_have_proxy_ = false;  // A load balancer or a forwarding member.
   bool can_client_fail_over_ = false;
   bool can_report_hangup_ = true;
+  bool is_direct_ = false;  // Whether the connection is in its transmission phase without a relay.
   OwnershipLock::ConnectionPointer connection_ = std::make_shared<OwnershipLock::Connection>();
   VolumeWriter::Sender sender_;
   DirtyBitmap dirty_bitmap_;

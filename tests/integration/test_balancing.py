@@ -1,8 +1,9 @@
 """The cluster moves volumes between shards and gateways without an operator."""
 
+import time
 from collections.abc import Callable
 
-from harness.client import ModelClient
+from harness.client import Client, ModelClient
 from harness.cluster import Cluster
 from harness.gateway_group import find_holder
 from harness.load import repeat_in_background, run_bench
@@ -68,6 +69,28 @@ def test_hot_gateway_gives_up_only_a_volume_with_a_relay(
     assert find_holder(cluster, "direct") == "gateway-0"
     for volume in relayed, direct:
         assert volume.client.read_all() == volume.contents
+
+
+def test_hot_gateway_keeps_a_volume_while_a_reader_has_no_relay(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
+    configure_balancer(cluster, hot_iops=1)
+    cluster.run("volume", "create", "read", "other", "--size", "1M")
+    other = ModelClient(cluster.attach("other", "--gateway", "gateway-0"))
+    guest = ModelClient(attach_through_relay(cluster, "read", "--gateway", "gateway-0"))
+    reader = Client(cluster.attach("read", "--read-only"))
+
+    def modify_volumes() -> None:
+        guest.write_at(0, 4096)
+        for _ in range(3):
+            other.write_at(0, 4096)
+
+    with repeat_in_background(modify_volumes):
+        time.sleep(12)  # Twice the samples that a move needs.
+        assert find_holder(cluster, "read") == "gateway-0"
+        assert reader.read(4096, 4096) == bytes(4096)
+        reader.disconnect()
+        wait_until(lambda: find_holder(cluster, "read") == "gateway-1", "the volume moves")
 
 
 def test_volume_returns_after_a_failover_unless_an_operator_has_moved_it(

@@ -41,7 +41,8 @@ struct VolumeHistory {
   VolumeId volume;
   std::string name;
   uint64_t request_count = 0;
-  std::deque<double> rates;  // Oldest first.
+  std::deque<double> rates;      // Oldest first.
+  bool has_only_relays = false;  // A client without a relay may be unable to reconnect.
   // From its shard.
   std::string home;
   bool may_change_holder = false;
@@ -134,6 +135,7 @@ class LoadBalancer {
       current.volume = VolumeId(volume.volume());
       current.name = volume.name();
       current.request_count = request_count;
+      current.has_only_relays = volume.has_only_relays();
       if (current.rates.size() > kSampleCount) {
         current.rates.pop_front();
       }
@@ -211,8 +213,8 @@ class LoadBalancer {
              .home = volume.home,
              .iops = volume.get_median_rate(),
              .may_change_shard = !location.is_pinned && !shard_cooldowns_.contains(volume.name),
-             .may_change_gateway =
-                 volume.may_change_holder && !gateway_cooldowns_.contains(volume.name)});
+             .may_change_gateway = volume.may_change_holder && volume.has_only_relays &&
+                                   !gateway_cooldowns_.contains(volume.name)});
       }
     }
     std::ranges::sort(loads, {}, &OpenVolumeLoad::name);

@@ -62,6 +62,10 @@ Task<Result<LocationList>> MovableSnapshot::find_locations(uint64_t first_block,
       nullptr, [=, this] { return views_.back()->find_locations(first_block, end_block); });
 }
 
+Task<Status> MovableSnapshot::observe_flattening() {
+  return retry_after_moves<void>(nullptr, [this] { return views_.back()->observe_flattening(); });
+}
+
 Task<Result<std::vector<ComparedExtent>>> MovableSnapshot::compare_with(MovableSnapshot* base,
                                                                         uint64_t first_block,
                                                                         uint64_t end_block) {

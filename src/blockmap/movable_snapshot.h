@@ -24,6 +24,7 @@ class MovableSnapshot {
 
   Task<Result<BufferChain>> read_blocks(uint64_t first_block, uint64_t end_block);
   Task<Result<LocationList>> find_locations(uint64_t first_block, uint64_t end_block);
+  Task<Status> observe_flattening();
 
   // See compare_views().
   Task<Result<std::vector<ComparedExtent>>> compare_with(MovableSnapshot* base,

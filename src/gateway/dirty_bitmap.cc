@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "blockmap/map_difference.h"
 #include "protocol/redirected_calls.h"
 #include "protocol/volume_methods.h"
 
@@ -12,13 +11,48 @@ namespace {
 // Bounds the map entries that one request compares, and so the delay of other volumes' requests.
 constexpr uint64_t kMaxComparedBlockCount = 32768;
 
-Task<Result<std::vector<ComparedExtent>>> compare_snapshots(MapView& base, MapView& target,
+Task<Result<std::vector<ComparedExtent>>> compare_snapshots(MovableSnapshot& base,
+                                                            MovableSnapshot& target,
                                                             uint64_t first_block,
                                                             uint64_t end_block) {
   // Only views from the same side of a flattening agree on the writes that they share.
   CO_RETURN_IF_ERROR(co_await base.observe_flattening());
   CO_RETURN_IF_ERROR(co_await target.observe_flattening());
-  co_return co_await compare_views(&base, target, first_block, end_block);
+  co_return co_await target.compare_with(&base, first_block, end_block);
+}
+
+// Finds one snapshot in whichever shard has its volume.
+struct SnapshotLookup {
+  Task<Result<MapReference>> load_reference() {
+    CO_ASSIGN_OR_RETURN(const auto response, co_await call_with_redirects(
+                                                 cluster, shard, methods::kGetSnapshots, request));
+    CO_RETURN_IF_ERROR(from_item_status(response.statuses(0)));
+    const proto::SnapshotInfo& info = response.snapshots(0);
+    const MapReference reference = from_proto(info.reference());
+    const MapReference current_origin = info.has_origin() ? from_proto(info.origin()) : reference;
+    if (origin.value_or(current_origin) != current_origin) {
+      co_return make_error(ErrorCode::kNotFound, "'{}' is now the name of a different snapshot",
+                           info.name());
+    }
+    origin = current_origin;
+    shard = reference.shard;
+    co_return reference;
+  }
+
+  ClusterClient& cluster;
+  ShardId shard;
+  proto::TargetsRequest request;
+  std::optional<MapReference> origin;  // From the first response.
+};
+
+Task<Result<std::shared_ptr<MovableSnapshot>>> open_snapshot(const Volume& volume,
+                                                             std::string name) {
+  MapContext& maps = volume.get_map_context();
+  auto lookup = std::make_shared<SnapshotLookup>(maps.io.cluster, volume.get_shard());
+  proto::Target& target = *lookup->request.add_targets();
+  target.set_volume(volume.get_description().volume());
+  target.set_snapshot(std::move(name));
+  return MovableSnapshot::open_snapshot(maps, [lookup] { return lookup->load_reference(); });
 }
 
 }  // namespace
@@ -29,22 +63,10 @@ Task<Result<DirtyBitmap>> DirtyBitmap::open(const Volume& volume, std::string ba
     co_return make_error(ErrorCode::kNotFound,
                          "volume '{}' has no dirty bitmaps: attach a snapshot", description.name());
   }
-  const MapReference target{volume.get_shard(), MapId(description.map()),
-                            Version(description.snapshot_version())};
-  MapContext& maps = volume.get_map_context();
-  proto::TargetsRequest request;
-  proto::Target& base = *request.add_targets();
-  base.set_volume(description.volume());
-  base.set_snapshot(base_snapshot);
-  CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await call_with_redirects(maps.io.cluster, volume.get_shard(),
-                                                   methods::kGetSnapshots, request));
-  CO_RETURN_IF_ERROR(from_item_status(response.statuses(0)));
-
+  const std::string target_snapshot = description.name().substr(description.name().rfind('@') + 1);
   DirtyBitmap bitmap;
-  CO_ASSIGN_OR_RETURN(bitmap.base_, co_await MapView::load_snapshot(
-                                        maps, from_proto(response.snapshots(0).reference())));
-  CO_ASSIGN_OR_RETURN(bitmap.target_, co_await MapView::load_snapshot(maps, target));
+  CO_ASSIGN_OR_RETURN(bitmap.base_, co_await open_snapshot(volume, std::move(base_snapshot)));
+  CO_ASSIGN_OR_RETURN(bitmap.target_, co_await open_snapshot(volume, target_snapshot));
   co_return bitmap;
 }
 

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "blockmap/movable_snapshot.h"
 #include "gateway/volume.h"
 #include "nbd/block_device.h"
 
@@ -21,8 +22,8 @@ class DirtyBitmap {
   Task<Result<std::vector<nbd::DirtyExtent>>> get_extents(uint64_t offset, uint64_t length);
 
  private:
-  std::shared_ptr<MapView> base_;
-  std::shared_ptr<MapView> target_;
+  std::shared_ptr<MovableSnapshot> base_;
+  std::shared_ptr<MovableSnapshot> target_;
 };
 
 }  // namespace caldera

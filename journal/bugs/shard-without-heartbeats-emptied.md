@@ -10,8 +10,8 @@ had located the shard, and started it empty. By reading, a partition or new addr
 The shard's own replicas stay intact. Once its nodes had registered, a second `force-quorum` brought the volume back with its data.
 That must precede `resume-reclamation`.
 
-The warning says to add one of the shard's nodes to `metadata_addresses`. With that node in the client's list, the plan keeps the shard, but the
-recovery does not finish. Probably its nodes never learn the new leader's address.
+The warning says to add one of the shard's nodes to `metadata_addresses`. With that node in the client's list, the plan kept the shard, but the
+recovery did not finish: the leader announced itself only to registered nodes. It now also does so to those in the shards' layouts, at no further cost.
 
 **Cause.** Only heartbeats locate such nodes. Without them, a running shard and a lost one look the same.
 
@@ -21,4 +21,4 @@ their address files. Heartbeats are retried at all known addresses, and the plan
 **Fix.** The refusal is back, although it blocks the restore of a shard that is really lost. A longer wait finds nothing.
 Telling the two apart needs another record of the shard's addresses, for example on its witnesses.
 
-**Tests.** `test_shard_that_knows_only_a_dead_node_is_not_emptied`. `test_recovery_finishes_if_only_the_client_lists_a_shard` is expected to fail.
+**Tests.** `test_shard_that_knows_only_a_dead_node_is_not_emptied`. `test_recovery_finishes_if_only_the_client_lists_a_shard` failed before that announcement.

@@ -1,5 +1,8 @@
 #include "metadata/cluster/leader_announcer.h"
 
+#include <set>
+#include <string>
+
 #include "protocol/cluster_management_methods.h"
 #include "protocol/group_layout.h"
 
@@ -16,6 +19,20 @@ Task<> send_announcement(const ClusterContext& context, const ClusterHistory& hi
                                                         {.timeout = context.options.node_timeout});
 }
 
+// After a recovery, a shard's layout may name nodes that have not registered.
+std::set<std::string> list_metadata_addresses(const ClusterState& state) {
+  std::set<std::string> addresses;
+  for (const auto& [key, service] : state.nodes.get_services()) {
+    if (service.role() == proto::ServiceHeartbeatRequest::ROLE_METADATA) {
+      addresses.insert(service.raft_address());
+    }
+  }
+  for (const proto::GroupLayout& layout : state.shards) {
+    addresses.insert(layout.replica_addresses().begin(), layout.replica_addresses().end());
+  }
+  return addresses;
+}
+
 }  // namespace
 
 Task<> announce_leadership(ClusterContext context, const ClusterHistory& history) {
@@ -23,10 +40,9 @@ Task<> announce_leadership(ClusterContext context, const ClusterHistory& history
   while (true) {
     const ClusterState& state = context.get_state();
     const std::optional<Address> leader = context.group.get_status().leader;
-    for (const auto& [key, service] : state.nodes.get_services()) {
-      if (leader && service.role() == proto::ServiceHeartbeatRequest::ROLE_METADATA &&
-          !has_replica_at(state.cluster_group, service.raft_address())) {
-        if (const Result<Address> node = parse_address(service.raft_address())) {
+    for (const std::string& address : list_metadata_addresses(state)) {
+      if (leader && !has_replica_at(state.cluster_group, address)) {
+        if (const Result<Address> node = parse_address(address)) {
           announcements.spawn(send_announcement(context, history, *node, *leader));
         }
       }

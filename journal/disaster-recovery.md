@@ -13,7 +13,7 @@ Release 0.1.0 had no way out of four lost metadata disks, and no copy of the map
 | Who is a member? | One replica, which grows through the ordinary membership change. No session opens until every running node votes. | Installing the state on all nodes has many more partial failures. |
 | Which groups? | Only those that are halted. | Restarting all would detach 40,000 guests for one shard. |
 | Who reconciles? | The cluster group's leader, so a client that dies leaves nothing half done. | Editing checkpoints in the client cannot work on shards that still serve. |
-| Does a backup retain fragments? | No. Blocks that have moved give EIO. | Retaining them keeps the whole journal: at 2 million writes a second, 11 GB for each second of the backup's age (computed). |
+| Does a backup retain fragments? | No. Blocks that have moved give EIO. | Retaining them [needs twice the space](bugs/restored-backup-lacks-moved-blocks.md). |
 
 The next generation is above those of the replicas, the backup and the witnesses. Without the witnesses,
 restoring one backup twice onto blank disks would repeat a generation.

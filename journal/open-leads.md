@@ -6,8 +6,6 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 
 | Lead | Where |
 |---|---|
-| `force-quorum --backup` prefers a restarted replica of an unconfirmed history if the backup's index lies in the uncommitted end of its log. | [bugs/restarted-replica-overrides-backup.md](bugs/restarted-replica-overrides-backup.md) |
-| `force-quorum --backup` always prefers a replica of a later generation, even if that recovery was abandoned and the backup has later changes. | `lacks_backup_state` |
 | A drain that 0.2.0 finished without checking retained sources counts as a forced one. | `is_previous_disk_needed` |
 | A confirmed fork overwrites a conflict over 256 terms old unseen. | [metadata-forks.md](metadata-forks.md) |
 | Retained sources are released after 7 days, or early after a second swap of old copies with under 15% free, or before format version 3 by a new leader whose clock is ahead. They are not repaired, so a node that dies takes its source fragments with it. | `metadata/shard/source_retainer.cc` |

@@ -13,8 +13,7 @@ that has applied the backup's index, and has a lower confirmed index than the ba
 
 **Cost.** One optional field in `ReplicaReport`. No stored format changes.
 
-**What remains.** If the backup's index lies in the uncommitted end of the log, at or after a command, the replica may hold later acknowledged
-writes, and is preferred. For an unconfirmed history that takes a crash within about 100 ms of an election, at just that length.
+That left the case of a backup whose index lies in the uncommitted end of the log: see [abandoned-history-overrides-backup.md](abandoned-history-overrides-backup.md).
 
 **Tests.** `ABackupIsPreferredToARestartedBlankShardWithALongerLog` and `ABackupIsPreferredToARestartedOldDiskWithALongerLog`.
 `ARestartedReplicaThatIncludesTheBackupIsPreferred` checks the opposite case.

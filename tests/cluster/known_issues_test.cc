@@ -60,5 +60,18 @@ TEST_F(GrownClusterKnownIssueTest, RestartedShardServesWithoutTheClusterGroup) {
   EXPECT_TRUE(wait_for_reply(reply));
 }
 
+using RecoveryKnownIssueTest = management::DisasterRecoveryTest;
+
+TEST_F(RecoveryKnownIssueTest, RestoredBackupReadsABlockThatWasDestagedSince) {
+  start_cluster();
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+  back_up();
+  destage_volume();
+  restore_onto_blank_disks();
+
+  const std::string block = read_block(open_volume(), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(block, make_block('a')), management::kIoError);
+}
+
 }  // namespace
 }  // namespace caldera

@@ -30,6 +30,12 @@ older connection, and a relay's connection was exempt from the liveness check. `
 - A dead guest's `ACQUIRE` that is in transit can take a free lock before its `RELEASE` arrives, and fences the other waiters.
 - A dead guest's connection never passes the liveness check. Behind a proxy that acknowledges for it, it can.
 
+## The successor
+
+Both checks assumed that a guest is known from its first write on, and missed [eight bugs](bugs/lock-succession.md). `ownership_succession.pml`
+has four guests of two clients, of which one runs the virtual machine. It has no requests in transit, and 144,713 states.
+`ownership.pml` now has the same rule for waiters, with 1,274,268 states, and a dead guest's `ACQUIRE` no longer fences in it.
+
 ## Simulation
 
 `GuestOperator` runs one owner and one other guest at a time, and tells each `Guest` which replies the lock permits at that step. An

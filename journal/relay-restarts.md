@@ -36,8 +36,7 @@ release its locks at the next boot.
 A guest ends with its last `DISC`, unless it has lost a connection that it has not replaced. The relay
 cannot distinguish a replacement from an additional connection, such as that of `guest resize`. A fenced
 guest that closed an additional one was therefore released, and wrote again as a new guest. Its record
-now stays until its process exits. The same sequence releases an idle owner's lock until its next write.
-That stays, because otherwise no guest of 0.3.0 could unplug a disk and release it.
+now stays until its process exits. The same sequence [released an idle owner's lock](bugs/release-by-another-connection.md).
 
 ## Migrations
 

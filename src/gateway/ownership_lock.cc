@@ -7,6 +7,9 @@ namespace {
 
 using Verdict = Ownership::Verdict;
 
+// Covers the delay until a stalled connection sends its probe, and the answer of a closed socket.
+constexpr Duration kProbeDuration = 2s;
+
 void end_writes(OwnershipLock::Connection& connection, ErrorCode code, std::string_view reason) {
   if (!connection.write_error) {
     connection.write_error = Error{code, std::string(reason)};
@@ -28,11 +31,30 @@ Task<Status> OwnershipLock::add_connection(Connection& connection) {
   connection.id = (volume_.get_description().epoch() << 32) + connection.serial;
   connection.live_write_count = write_count_;
   connections_.push_back(connection);
-  last_connected_client_ = std::max(last_connected_client_, connection.instance.client);
+  if (connection.instance.client > last_connected_client_) {
+    last_connected_client_ = connection.instance.client;
+    request_probes(last_connected_client_);
+  }
   if (connection.peer == Peer::kDirect) {
     co_return co_await record_owner_connection(connection.instance, /*is_inherited=*/false);
   }
   co_return Status();
+}
+
+void OwnershipLock::request_probes(ClientId client) {
+  for (Connection& connection : connections_) {
+    if (connection.peer == Peer::kDirect && connection.serial == writer_serial_ &&
+        connection.instance.client < client && may_write({client}) &&
+        get_time() >= connection.probe_deadline) {
+      connection.probing_client = client;
+      connection.probe_deadline = get_time() + kProbeDuration;
+      connection.is_probed = false;
+    }
+  }
+}
+
+bool OwnershipLock::begin_probe(Connection& connection) {
+  return get_time() < connection.probe_deadline && !std::exchange(connection.is_probed, true);
 }
 
 void OwnershipLock::record_disconnect(Connection& connection) {
@@ -53,7 +75,10 @@ void OwnershipLock::record_hangup(Connection& connection) {
   const auto& clients = volume_.get_description().clients();
   const ClientId last_client =
       clients.empty() ? last_connected_client_ : ClientId(*clients.rbegin());
-  const ClientId min_client = connection.peer == Peer::kDirect ? last_client + 1 : ClientId();
+  ClientId min_client = connection.peer == Peer::kDirect ? last_client + 1 : ClientId();
+  if (connection.is_probed && get_time() < connection.probe_deadline) {
+    min_client = connection.probing_client;
+  }
   start_transition([this, instance = connection.instance, min_client](Ownership& state) {
     if (state.owner == instance && !has_connection(instance)) {
       state.min_takeover_client = min_client;
@@ -76,7 +101,36 @@ Task<Status> OwnershipLock::identify_connection(Connection& connection, uint64_t
   volume_.notify_ownership_waiters();
   CO_RETURN_IF_ERROR(
       co_await record_owner_connection(connection.instance, is_inherited_guest(connection)));
-  co_return volume_.check_not_fenced(connection.instance);
+  co_return volume_.check_not_fenced(connection.get_fenced_instance());
+}
+
+Task<Status> OwnershipLock::register_connection(Connection& connection) {
+  connection.is_registered = true;
+  if (!must_register(connection)) {
+    co_return Status();
+  }
+  const Future<Status> result =
+      start_transition([this](Ownership& state) { register_guests(state); });
+  co_return co_await result.wait();
+}
+
+// The connection of a released guest has a `write_error`, and must not add it again.
+bool OwnershipLock::must_register(const Connection& connection) const {
+  return connection.is_registered && !connection.write_error && !connection.instance.is_direct() &&
+         is_exclusive() && volume_.get_description().has_guest_registry() &&
+         may_write(connection.instance) && !volume_.get_ownership().has_record(connection.instance);
+}
+
+void OwnershipLock::register_guests(Ownership& ownership) const {
+  for (const Connection& connection : connections_) {
+    if (must_register(connection)) {
+      ownership.register_guest(connection.instance);
+    }
+  }
+}
+
+ClientInstance OwnershipLock::Connection::get_fenced_instance() const {
+  return {instance.client, is_inherited_guest(*this) ? Ownership::kInheritedGuestId : instance.id};
 }
 
 Task<Status> OwnershipLock::record_owner_connection(ClientInstance instance, bool is_inherited) {
@@ -86,7 +140,7 @@ Task<Status> OwnershipLock::record_owner_connection(ClientInstance instance, boo
   const Future<Status> result = start_transition([this, instance, is_inherited](Ownership& state) {
     if (state.owner == instance && has_connection(instance)) {
       state.min_takeover_client.reset();
-      state.is_owner_inherited |= is_inherited;
+      state.is_owner_inherited |= is_inherited && !state.is_owner_designated;
     }
   });
   co_return co_await result.wait();
@@ -100,11 +154,12 @@ bool OwnershipLock::is_uncontended_writer(const Connection& connection) const {
          volume_.get_ownership().is_uncontended_owner(connection.instance);
 }
 
-Task<Status> OwnershipLock::acquire_ownership(ConnectionPointer connection,
+Task<Status> OwnershipLock::acquire_ownership(ConnectionPointer connection, bool has_data,
                                               nbd::LivenessCheck check_liveness) {
   if (is_exclusive()) {
     connection->has_requested_write = true;
-    CO_RETURN_IF_ERROR(co_await wait_for_ownership(connection, std::move(check_liveness)));
+    CO_RETURN_IF_ERROR(
+        co_await wait_for_ownership(connection, has_data, std::move(check_liveness)));
     if (std::exchange(writer_serial_, connection->serial) != connection->serial) {
       ++term_;
     }
@@ -113,14 +168,15 @@ Task<Status> OwnershipLock::acquire_ownership(ConnectionPointer connection,
   co_return Status();
 }
 
-Task<Status> OwnershipLock::wait_for_ownership(ConnectionPointer connection,
+Task<Status> OwnershipLock::wait_for_ownership(ConnectionPointer connection, bool has_data,
                                                nbd::LivenessCheck check_liveness) {
   const auto verdict = std::make_shared<std::optional<Verdict>>();
   while (!connection->write_error) {
     const uint64_t notification_count = volume_.get_ownership_notification_count();
-    const Future<Status> result = start_transition([this, connection, verdict](Ownership& state) {
-      *verdict = record_write(state, *connection);
-    });
+    const Future<Status> result =
+        start_transition([this, connection, has_data, verdict](Ownership& state) {
+          *verdict = record_write(state, *connection, has_data);
+        });
     CO_RETURN_IF_ERROR(co_await result.wait());
     if (connection->write_error) {
       break;
@@ -145,24 +201,19 @@ Task<Status> OwnershipLock::wait_for_ownership(ConnectionPointer connection,
 }
 
 std::optional<Verdict> OwnershipLock::record_write(Ownership& ownership,
-                                                   const Connection& connection) {
+                                                   const Connection& connection, bool has_data) {
   const ClientInstance writer = connection.instance;
   if (!connection.is_linked() || connection.write_error) {
     return Verdict::kRefused;
   }
-  if (!volume_.check_not_fenced(writer)) {
+  if (!volume_.check_not_fenced(connection.get_fenced_instance())) {
     replace_older_connections(connection);  // A handover must not revive a copy of this write.
     return Verdict::kRefused;
   }
   const std::optional<ClientInstance> owner = ownership.owner;
-  // A direct owner from before format version 4 stands for any instance of its client.
-  const bool is_owner_connected =
-      owner && std::ranges::any_of(connections_, [&](const Connection& other) {
-        return !other.write_error && other.instance.client == owner->client &&
-               (other.instance == owner || other.instance.client != writer.client);
-      });
   Ownership next = ownership;
-  const Verdict verdict = next.record_write(writer, is_owner_connected);
+  const Verdict verdict =
+      next.record_write(writer, is_rival_connected(ownership, writer), has_data);
   if (verdict == Verdict::kAccepted) {
     next.is_owner_inherited = is_inherited_guest(connection);
   }
@@ -172,11 +223,27 @@ std::optional<Verdict> OwnershipLock::record_write(Ownership& ownership,
     return std::nullopt;
   }
   // The delayed write of a dead guest must not fence the waiter. A relay does not resend it.
-  if (next.waiters.size() > ownership.waiters.size() && !owner->is_direct()) {
+  if (next.waiters.size() > ownership.waiters.size() && owner && !owner->is_direct()) {
     end_instance_writes(*owner, "another client has begun to wait");
   }
   ownership = std::move(next);
   return verdict;
+}
+
+bool OwnershipLock::is_rival_connected(const Ownership& ownership, ClientInstance writer) const {
+  const std::optional<ClientInstance> owner = ownership.owner;
+  return std::ranges::any_of(connections_, [&](const Connection& other) {
+    if (other.write_error) {
+      return false;
+    }
+    if (ownership.is_contested) {
+      return other.peer != Peer::kRelay && other.has_requested_write && may_write(other.instance);
+    }
+    // A direct owner from before format version 4 stands for any instance of its client.
+    return owner && other.instance.client == owner->client &&
+           volume_.check_not_fenced(other.get_fenced_instance()) &&
+           (other.instance == owner || other.instance.client != writer.client);
+  });
 }
 
 void OwnershipLock::replace_older_connections(const Connection& successor) {
@@ -223,14 +290,18 @@ Task<Status> OwnershipLock::release_instance(ClientInstance instance) {
   }
   end_instance_writes(instance, "the instance has been released");
   volume_.notify_ownership_waiters();
-  const Future<Status> result =
-      start_transition([instance](Ownership& state) { state.release_instance(instance); });
+  const Future<Status> result = start_transition([instance](Ownership& state) {
+    const ClientInstance inherited_guest{instance.client, Ownership::kInheritedGuestId};
+    const bool is_inherited = instance.is_direct() && state.fenced.contains(inherited_guest);
+    state.release_instance(is_inherited ? inherited_guest : instance);
+  });
   co_return co_await result.wait();
 }
 
 void OwnershipLock::store_upgraded_ownership() {
-  if (volume_.must_store_ownership()) {
-    start_transition([](Ownership&) {});
+  if (volume_.must_store_ownership() ||
+      std::ranges::any_of(connections_, std::bind_front(&OwnershipLock::must_register, this))) {
+    start_transition([this](Ownership& state) { register_guests(state); });
   }
 }
 
@@ -287,9 +358,13 @@ bool OwnershipLock::has_connection(ClientInstance instance) const {
   });
 }
 
-// Whether the close of `connection` can tell that its instance has ended.
+// Whether the close of `connection` can tell that its instance has ended. An inherited guest shares
+// instance 0 with the tools on its URI, and only its relay releases it.
 bool OwnershipLock::can_release(const Connection& connection) const {
+  const bool is_tool_of_inherited_owner =
+      connection.peer == Peer::kDirect && volume_.get_ownership().is_owner_inherited;
   return is_exclusive() && connection.peer != Peer::kRelay && !connection.write_error &&
+         !(is_tool_of_inherited_owner && volume_.get_ownership().owner == connection.instance) &&
          !volume_.is_read_only(connection.instance.client);
 }
 

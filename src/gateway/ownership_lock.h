@@ -27,14 +27,21 @@ class OwnershipLock {
   };
 
   struct Connection : ListHook {
+    // Returns the argument for Volume::check_not_fenced(), which differs for an inherited guest.
+    ClientInstance get_fenced_instance() const;
+
     ClientInstance instance;
     Peer peer = Peer::kDirect;
     uint64_t serial = 0;  // Higher for a newer connection.
     uint64_t id = 0;      // Unique among all holders of the attachment.
     // The peer was alive after this many writes to the volume. Absent once its data has waited.
     std::optional<uint64_t> live_write_count;
+    bool is_registered = false;  // Its relay sends RELEASE even if the guest never writes.
     bool has_requested_write = false;
     bool has_written = false;
+    ClientId probing_client;  // It may take over after a probe and a close before the deadline.
+    Instant probe_deadline;
+    bool is_probed = false;
     std::optional<Error> write_error;  // The result of all of its further writes.
   };
   using ConnectionPointer = std::shared_ptr<Connection>;
@@ -52,12 +59,21 @@ class OwnershipLock {
   // Fails with kFenced if that instance is fenced.
   Task<Status> identify_connection(Connection& connection, uint64_t instance_id);
 
+  // Returns once the shard knows that the instance has opened the volume, if it can store that.
+  Task<Status> register_connection(Connection& connection);
+
+  // Whether a new client has just connected although `connection` is the direct owner's. A close
+  // that a probe then reveals counts as earlier than that client's connection.
+  bool begin_probe(Connection& connection);
+
   // Whether a write of `connection` needs no acquire_ownership(). False during each transition, so
   // that a write which follows another instance's is not acknowledged before that one is fenced.
   bool is_uncontended_writer(const Connection& connection) const;
 
-  // Call when a write has arrived. Waits until the connection's instance is the owner.
-  Task<Status> acquire_ownership(ConnectionPointer connection, nbd::LivenessCheck check_liveness);
+  // Call when a write has arrived, or without `has_data` an ACQUIRE. Waits until the connection's
+  // instance is the owner.
+  Task<Status> acquire_ownership(ConnectionPointer connection, bool has_data,
+                                 nbd::LivenessCheck check_liveness);
 
   // Counts a write that has passed one of the above, unless it may not start. kFenced: its instance
   // is fenced. kPermissionDenied: its connection is replaced. kUnavailable: the client must resend
@@ -67,7 +83,7 @@ class OwnershipLock {
   // Ends the writes of the connections of `instance`, and returns once the release is durable.
   Task<Status> release_instance(ClientInstance instance);
 
-  // Starts to store the changes from before format version 4, if the shard now accepts them.
+  // Starts to store what an earlier format version could not, if the shard now accepts it.
   void store_upgraded_ownership();
 
   // For a shared attachment: ends the writes of the connection with `id`, which its client has
@@ -89,10 +105,15 @@ class OwnershipLock {
  private:
   Future<Status> start_transition(Volume::OwnershipTransition transition);
   Task<> run_transition(Volume::OwnershipTransition transition, Future<Status> result);
-  Task<Status> wait_for_ownership(ConnectionPointer connection, nbd::LivenessCheck check_liveness);
+  Task<Status> wait_for_ownership(ConnectionPointer connection, bool has_data,
+                                  nbd::LivenessCheck check_liveness);
   // Returns nothing, and changes nothing, if only a liveness check is missing for kAccepted.
-  std::optional<Ownership::Verdict> record_write(Ownership& ownership,
-                                                 const Connection& connection);
+  std::optional<Ownership::Verdict> record_write(Ownership& ownership, const Connection& connection,
+                                                 bool has_data);
+  bool is_rival_connected(const Ownership& ownership, ClientInstance writer) const;
+  bool must_register(const Connection& connection) const;
+  void register_guests(Ownership& ownership) const;
+  void request_probes(ClientId client);
   Task<Status> record_owner_connection(ClientInstance instance, bool is_inherited);
   void replace_older_connections(const Connection& successor);
   void end_instance_writes(ClientInstance instance, std::string_view reason);

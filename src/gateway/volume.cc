@@ -47,7 +47,9 @@ Task<> Volume::run(const VolumeContext& context, std::function<bool()> is_in_use
       continue;
     }
     co_await state_changed_->wait_for(context_->options.idle_volume_timeout / 2);
-    if (!has_client_list() && context_->maps.io.cluster.get_format_version() >= kFormatVersion4) {
+    const auto format_version = context_->maps.io.cluster.get_format_version();
+    if ((!has_client_list() && format_version >= kFormatVersion4) ||
+        (!description_.has_guest_registry() && format_version >= kFormatVersion5)) {
       required_open_count_ = started_open_count_ + 1;
     }
     if (is_in_use()) {

@@ -123,12 +123,12 @@ Task<Status> VolumeDevice::release_ownership(uint64_t instance_id) {
       {connection_->instance.client, instance_id});
 }
 
-Task<Status> VolumeDevice::acquire_ownership(nbd::LivenessCheck check_liveness) {
+Task<Status> VolumeDevice::acquire_ownership(bool has_data, nbd::LivenessCheck check_liveness) {
   if (may_have_proxy_) {  // It would pass the check for a dead client.
     check_liveness = require_reconnection;
   }
-  const Status status =
-      co_await open_volume_->lock.acquire_ownership(connection_, std::move(check_liveness));
+  const Status status = co_await open_volume_->lock.acquire_ownership(connection_, has_data,
+                                                                      std::move(check_liveness));
   publish_writer_presence();
   co_return status;
 }
@@ -195,7 +195,7 @@ void VolumeDevice::start_write(nbd::Operation operation, Buffer data) {
     operation.fail(status.error());
     return;
   }
-  sender_.instance = connection_->instance;
+  sender_.instance = connection_->get_fenced_instance();
   open_volume_->writer.start_write(open_volume_->lock.get_term(), sender_, std::move(operation),
                                    std::move(data));
 }

@@ -52,11 +52,15 @@ class VolumeDevice final : public nbd::BlockDevice {
   void record_hangup() override;
   Task<> wait_for_release() override { return open_volume_->lock.wait_until_idle(); }
   Task<Status> identify_instance(uint64_t instance_id) override;
+  Task<Status> register_instance() override {
+    return open_volume_->lock.register_connection(*connection_);
+  }
+  bool begin_probe() override { return open_volume_->lock.begin_probe(*connection_); }
   Task<Status> release_ownership(uint64_t instance_id) override;
   bool must_acquire_ownership() const override {
     return !open_volume_->lock.is_uncontended_writer(*connection_);
   }
-  Task<Status> acquire_ownership(nbd::LivenessCheck check_liveness) override;
+  Task<Status> acquire_ownership(bool has_data, nbd::LivenessCheck check_liveness) override;
   Result<uint64_t> fence_predecessor(uint64_t predecessor_id) override;
   Result<uint64_t> register_sender(uint64_t sender_id) override;
   Result<uint64_t> exchange_base_version(uint64_t base_version) override;

@@ -28,6 +28,10 @@ void log_transition(const std::string& name, const Ownership& previous, const Ow
   } else if (previous.owner && !next.owner) {
     log_instance("ownership released", *previous.owner);
   }
+  if (next.is_contested && !previous.is_contested) {
+    log_warning("several guests could succeed the owner, so writes wait for a handover",
+                {{"name", name, LogField::kQuoted}});
+  }
   if (next.waiters.size() > previous.waiters.size()) {
     log_instance("write waits for the owner", next.waiters.back());
   }
@@ -54,6 +58,8 @@ Status Volume::check_not_revoked(ClientId client) const {
 
 Status Volume::check_not_fenced(ClientInstance instance) const {
   if (ownership_.fenced.contains(instance) ||
+      (instance.id == Ownership::kInheritedGuestId &&
+       ownership_.fenced.contains({instance.client})) ||
       is_client_displaced(description_.displaced_clients(), instance.client)) {
     return make_error(ErrorCode::kFenced, "client {} has been fenced", instance.client);
   }
@@ -66,6 +72,9 @@ Task<Status> Volume::update_ownership(OwnershipTransition transition) {
     const Ownership previous = ownership_;
     Ownership next = previous;
     transition(next);
+    if (description_.has_guest_registry()) {
+      next.select_successor(previous.owner.has_value());
+    }
     if (next == previous && !must_store_ownership()) {
       // A handover or another holder may have replaced `previous` without this gateway's knowledge.
       const EpochConfirmation confirmation(*this);

@@ -62,6 +62,11 @@ class BlockDevice {
     co_return make_error(ErrorCode::kUnsupported, "the device has no owner");
   }
 
+  // Declares that the identified instance has opened the disk, and will be released.
+  virtual Task<Status> register_instance() {
+    co_return make_error(ErrorCode::kUnsupported, "the device has no owner");
+  }
+
   // Declares that an instance of this connection's client has ended. A success is durable.
   virtual Task<Status> release_ownership(uint64_t /*instance_id*/) {
     co_return make_error(ErrorCode::kUnsupported, "the device has no owner");
@@ -69,8 +74,9 @@ class BlockDevice {
 
   // Whether a modification that has arrived must wait for acquire_ownership(). It takes no memory
   // of the disk meanwhile. start_write() follows even after an error, and then fails.
+  // `has_data` is false if only ACQUIRE requests wait.
   virtual bool must_acquire_ownership() const { return false; }
-  virtual Task<Status> acquire_ownership(LivenessCheck /*check_liveness*/) {
+  virtual Task<Status> acquire_ownership(bool /*has_data*/, LivenessCheck /*check_liveness*/) {
     co_return make_error(ErrorCode::kUnsupported, "the device has no owner");
   }
 
@@ -105,6 +111,10 @@ class BlockDevice {
 
   // Called when the peer has closed the connection without DISC.
   virtual void record_hangup() {}
+
+  // Polled while the server does not read the connection, so that a close can be behind unread
+  // data. If it returns true, the server sends a byte, which a closed socket answers with a reset.
+  virtual bool begin_probe() { return false; }
 
   // Whether this server cannot serve the disk at present, although another one may.
   virtual bool is_isolated() const { return false; }

@@ -167,19 +167,31 @@ Task<Status> ReconnectingClient::identify_instance(Client& client, uint64_t inst
   const Result<Buffer> reply = co_await client.call(Command::kIdentifyInstance, instance_id, 0);
   if (has_error(reply, ErrorCode::kInvalidArgument)) {
     is_fenced_ = client.get_description().ends_with(kDisplacedSuffix);
+    distinguishes_guests_ = false;
   } else if (reply || has_error(reply, ErrorCode::kPermissionDenied)) {
     is_fenced_ = !reply;
+    distinguishes_guests_ = true;
   } else {
     co_return std::unexpected(reply.error());
   }
   co_return Status();
 }
 
-Task<Status> ReconnectingClient::acquire_ownership(bool has_been_fenced) {
-  Result<Buffer> reply = co_await call(Command::kAcquireOwnership, has_been_fenced ? 1 : 0, 0);
+// It follows the reply to IDENTIFY, so that a release also ends a delayed copy of it. A gateway of
+// release 0.4.0 replies EINVAL.
+Task<Status> ReconnectingClient::register_instance(Client& client) const {
+  if (!distinguishes_guests_ || is_fenced_ || !guest_.prepare_registration ||
+      !guest_.prepare_registration()) {
+    co_return Status();
+  }
+  const Result<Buffer> reply = co_await client.call(Command::kRegisterInstance, 0, 0);
+  co_return has_error(reply, ErrorCode::kUnavailable) ? std::unexpected(reply.error()) : Status();
+}
+
+Task<Status> ReconnectingClient::acquire_ownership() {
+  Result<Buffer> reply = co_await call(Command::kAcquireOwnership, 0, 0);
   if (has_error(reply, ErrorCode::kInvalidArgument)) {
-    reply = has_been_fenced ? make_error(ErrorCode::kPermissionDenied, "the guest is fenced")
-                            : Result<Buffer>();
+    reply = Buffer();
   }
   is_fenced_ = has_error(reply, ErrorCode::kPermissionDenied);
   CO_RETURN_IF_ERROR(std::move(reply));
@@ -268,9 +280,11 @@ Task<Status> ReconnectingClient::prepare_connection(Client& client) {
     CO_RETURN_IF_ERROR(co_await identify_instance(client, *guest_.instance_id));
   }
   const uint16_t flags = client.get_descriptor().flags;
-  if (guest_.purpose != ClientPurpose::kAllRequests || (flags & kExportCanMultiConn) == 0 ||
-      (flags & kExportReadOnly) != 0) {
+  if (guest_.purpose != ClientPurpose::kAllRequests || (flags & kExportReadOnly) != 0) {
     co_return Status();
+  }
+  if ((flags & kExportCanMultiConn) == 0) {
+    co_return co_await register_instance(client);
   }
   CO_RETURN_IF_ERROR(co_await exchange_identifier(client, Command::kFencePredecessor,
                                                   guest_.sender.connection_id));

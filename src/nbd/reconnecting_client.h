@@ -32,6 +32,9 @@ struct GuestOptions {
   std::optional<KnownGateways> gateways;
   // Once it returns true, a modification or an acquisition fails with kIo instead of being sent.
   std::function<bool()> has_closed;
+  // If it returns true, a connection to an exclusive disk also sends Command::kRegisterInstance.
+  // The instance must then be released.
+  std::function<bool()> prepare_registration;
   ClientPurpose purpose = ClientPurpose::kAllRequests;
 
   // For a client of a shared disk that continues the modifications of an earlier process.
@@ -62,6 +65,9 @@ class ReconnectingClient {
   // As of the last connection, acquisition or refused modification.
   bool is_fenced() const { return is_fenced_; }
 
+  // As of the last connection. A gateway of release 0.3.0 takes all guests of a URI for one.
+  bool distinguishes_guests() const { return distinguishes_guests_; }
+
   // As of the last connection.
   bool has_multiple_guests() const { return description_.ends_with(kMultipleGuestsSuffix); }
 
@@ -80,8 +86,7 @@ class ReconnectingClient {
                             std::optional<uint64_t> cookie = {});
 
   // Waits until the guest's instance owns the disk. Fails with kPermissionDenied if it is fenced.
-  // `has_been_fenced` decides for a gateway that does not store the fences of instances.
-  Task<Status> acquire_ownership(bool has_been_fenced);
+  Task<Status> acquire_ownership();
 
   // Succeeds once the instance is durably neither the owner nor a waiter.
   Task<Status> release_ownership();
@@ -110,6 +115,7 @@ class ReconnectingClient {
   // Reconnects if there is no connection. Fails like connect().
   Task<Status> ensure_connection();
   Task<Status> identify_instance(Client& client, uint64_t instance_id);
+  Task<Status> register_instance(Client& client) const;
   uint64_t allocate_cookie();
   bool overlaps_earlier_modification(const Modification& modification) const;
   Task<Result<Connector::Connection>> open_connection();
@@ -126,6 +132,7 @@ class ReconnectingClient {
   std::optional<Duration> reconnection_timeout_;
   GuestOptions guest_;
   bool is_fenced_ = false;
+  bool distinguishes_guests_ = true;
   ExportDescriptor descriptor_{};
   std::string description_;
   Connector::Connection connection_;  // Its client is null while disconnected.

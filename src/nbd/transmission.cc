@@ -47,6 +47,22 @@ Status check_framing(const RequestHeader& header) {
   return {};
 }
 
+bool is_instance_request(Command command) {
+  return command == Command::kIdentifyInstance || command == Command::kRegisterInstance ||
+         command == Command::kReleaseOwnership;
+}
+
+Task<Status> execute_instance_request(BlockDevice& device, const RequestHeader& header) {
+  switch (header.get_command()) {
+    case Command::kIdentifyInstance:
+      return device.identify_instance(header.offset);
+    case Command::kRegisterInstance:
+      return device.register_instance();
+    default:
+      return device.release_ownership(header.offset);
+  }
+}
+
 Result<uint64_t> execute_identifier_request(BlockDevice& device, const RequestHeader& header) {
   switch (header.get_command()) {
     case Command::kFencePredecessor:
@@ -115,8 +131,7 @@ Task<Status> Transmission::receive_requests() {
       is_disconnecting_ = true;
       co_return co_await finish_requests();
     }
-    if ((command == Command::kIdentifyInstance || command == Command::kReleaseOwnership) &&
-        header.length == 0) {
+    if (is_instance_request(command) && header.length == 0) {
       CO_RETURN_IF_ERROR(co_await answer_instance_request(header));
       continue;
     }
@@ -214,10 +229,7 @@ Task<Status> Transmission::receive_payload(MutableByteSpan missing_bytes, size_t
 
 Task<Status> Transmission::answer_instance_request(RequestHeader header) {
   start_hangup_checks();
-  Task<Status> request = header.get_command() == Command::kIdentifyInstance
-                             ? device_.identify_instance(header.offset)
-                             : device_.release_ownership(header.offset);
-  const Status status = co_await request;
+  const Status status = co_await execute_instance_request(device_, header);
   if (!status) {
     co_return send_extension_error(header, status.error());
   }
@@ -292,8 +304,11 @@ Task<> Transmission::acquire_ownership() {
   while (!outcome_ && !waiting_modifications_.empty()) {
     // A later one may have been issued after another client began to wait, and must fence it.
     const auto covered_count = std::ssize(waiting_modifications_);
+    const bool has_data = std::ranges::any_of(waiting_modifications_, [](const auto& entry) {
+      return is_modification(entry.request->command);
+    });
     const Status status = co_await device_.acquire_ownership(
-        std::bind_front(&Transmission::check_client_liveness, this));
+        has_data, std::bind_front(&Transmission::check_client_liveness, this));
     if (!status && requires_reconnection(status.error().code)) {
       end_connection(status);
     }
@@ -510,10 +525,13 @@ Task<> Transmission::check_for_hangup() {
         (requests_->get_request_count() == 0 && (!is_parsing_request_ || is_disconnecting_))) {
       co_return;
     }
+    const bool must_probe = is_parsing_request_ && !is_disconnecting_ && !is_receiving_payload_ &&
+                            streamed_read_ == nullptr && device_.begin_probe();
     const Stream::PeerState state = stream_.get_peer_state();
     if (state == Stream::PeerState::kClosed) {
       end_connection(make_error(ErrorCode::kUnavailable, "the peer closed the connection"));
-    } else if (state == Stream::PeerState::kOutputEnded && streamed_read_ == nullptr) {
+    } else if (must_probe ||
+               (state == Stream::PeerState::kOutputEnded && streamed_read_ == nullptr)) {
       replies_.send_reply_prefix();
     } else if (extensions_.has_liveness_reports && !is_checking_liveness_ && !is_disconnecting_ &&
                streamed_read_ == nullptr && replies_.get_backlog_size() == 0) {

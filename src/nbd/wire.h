@@ -151,6 +151,7 @@ enum class Command : uint16_t {
   kIdentifyInstance = 0x4348,
   kReleaseOwnership = 0x4349,
   kAcquireOwnership = 0x434a,
+  kRegisterInstance = 0x434b,
   // An extension for BlockDevice::refresh_size(). The simple reply's payload is a BigUint64.
   kRefreshSize = 0x434f,
 };

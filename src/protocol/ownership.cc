@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/assert.h"
 #include "protocol/shard.pb.h"
 
 namespace caldera {
@@ -16,6 +17,15 @@ ClientInstance decode_instance(const proto::Ownership::Instance& message) {
   return {ClientId(message.client()), message.id()};
 }
 
+std::unexpected<Error> make_record_limit_error() {
+  return make_error(ErrorCode::kConflict,
+                    "the attachment has {} fenced or waiting instances: revoke their clients "
+                    "with 'caldera volume detach --client'",
+                    Ownership::kMaxRecordCount);
+}
+
+bool is_guest(ClientInstance instance) { return !instance.is_direct(); }
+
 }  // namespace
 
 Ownership Ownership::from_legacy_writer(std::optional<ClientId> writer) {
@@ -25,51 +35,109 @@ Ownership Ownership::from_legacy_writer(std::optional<ClientId> writer) {
   return {.owner = ClientInstance{*writer}, .min_takeover_client = ClientId()};
 }
 
-Ownership::Verdict Ownership::record_write(ClientInstance writer, bool is_owner_connected) {
+Ownership::Verdict Ownership::record_write(ClientInstance writer, bool is_rival_connected,
+                                           bool has_data) {
   if (fenced.contains(writer)) {
     return Verdict::kRefused;
   }
-  if (owner && owner != writer) {
+  if (is_contested || (owner && owner != writer)) {
     if (std::ranges::count(waiters, writer) == 0) {
-      if (is_full()) {
+      if (idle_guests.erase(writer) == 0 && is_full()) {
         return Verdict::kRefused;
       }
       waiters.push_back(writer);
     }
-    if (is_owner_connected || !may_take_over(writer)) {
+    if (is_rival_connected || !may_take_over(writer)) {
       return Verdict::kWaiting;
     }
     fence_owner();
   }
   set_owner(writer);
-  // Their writes were issued before this one, and would replace it.
-  fenced.insert(waiters.begin(), waiters.end());
-  waiters.clear();
+  if (has_data) {
+    // Their writes were issued before this one, and would replace it.
+    fenced.insert(waiters.begin(), waiters.end());
+    waiters.clear();
+  }
   return Verdict::kAccepted;
+}
+
+void Ownership::register_guest(ClientInstance guest) {
+  CALDERA_ASSERT(is_guest(guest));
+  if (!has_record(guest) && !is_full()) {
+    idle_guests.insert(guest);
+  }
+}
+
+bool Ownership::has_record(ClientInstance instance) const {
+  return owner == instance || idle_guests.contains(instance) || fenced.contains(instance) ||
+         std::ranges::count(waiters, instance) != 0;
 }
 
 // A relay never uses the identifier of a released instance again.
 void Ownership::release_instance(ClientInstance instance) {
-  if (owner == instance || (is_owner_designated && owner == ClientInstance{instance.client})) {
+  if (owner == instance || (is_owner_designated && owner == ClientInstance{instance.client} &&
+                            !fenced.contains(instance))) {
     set_owner(std::nullopt);
   }
   std::erase(waiters, instance);
+  idle_guests.erase(instance);
   if (!instance.is_direct()) {
     fenced.erase(instance);
   }
 }
 
+// A direct waiter is never selected, because nothing would report that it has exited.
+void Ownership::select_successor(bool had_owner) {
+  if (owner || !(had_owner || is_contested)) {
+    return;
+  }
+  const std::vector<ClientInstance> candidates = list_candidates();
+  is_contested = std::ranges::any_of(candidates, is_guest);
+  if (is_contested && candidates.size() == 1) {
+    set_owner(candidates.front());
+  }
+}
+
 Status Ownership::hand_over(ClientId client) {
+  std::vector<ClientInstance> targets = list_candidates();
+  std::erase_if(targets, [client](ClientInstance instance) { return instance.client != client; });
+  if (targets.size() > 1) {
+    return make_error(ErrorCode::kConflict,
+                      "client {} has {} guests that could become the owner: stop all but one",
+                      client, targets.size());
+  }
+  if (targets.empty() && owner && owner->client == client) {
+    return {};
+  }
+  Ownership next = *this;
+  next.fence_owner();
+  if (is_owner_inherited) {
+    next.fenced.insert({owner.value().client, kInheritedGuestId});
+  }
+  next.set_owner(targets.empty() ? ClientInstance{client} : targets.front());
+  next.is_owner_designated = targets.empty();
+  next.fenced.erase(*next.owner);  // Only instance 0 can be there.
+  // Each of them may be the copy that the new owner replaces.
+  for (const ClientInstance instance : next.list_candidates()) {
+    next.fenced.insert(instance);
+  }
+  next.waiters.clear();
+  next.idle_guests.clear();
+  if (next.count_records() > kMaxRecordCount) {
+    return make_record_limit_error();
+  }
+  *this = std::move(next);
+  return {};
+}
+
+Status Ownership::hand_over_without_registry(ClientId client) {
   const auto waiter = std::ranges::find(waiters, client, &ClientInstance::client);
   const bool has_waiter = waiter != waiters.end();
   if (!has_waiter && owner && owner->client == client) {
     return {};
   }
   if (!has_waiter && is_full()) {
-    return make_error(ErrorCode::kConflict,
-                      "the attachment has {} fenced or waiting instances: revoke their clients "
-                      "with 'caldera volume detach --client'",
-                      kMaxRecordCount);
+    return make_record_limit_error();
   }
   std::erase_if(fenced, [client](ClientInstance instance) { return instance.client == client; });
   fence_owner();
@@ -84,19 +152,31 @@ void Ownership::remove_client(ClientId client) {
     set_owner(std::nullopt);
   }
   std::erase_if(waiters, has_client);
+  std::erase_if(idle_guests, has_client);
   std::erase_if(fenced, has_client);
 }
 
 bool Ownership::is_valid() const {
   std::set<ClientInstance> instances = fenced;
   instances.insert(waiters.begin(), waiters.end());
-  return instances.size() == fenced.size() + waiters.size() &&
-         instances.size() <= kMaxRecordCount && !(owner && instances.contains(*owner)) &&
+  instances.insert(idle_guests.begin(), idle_guests.end());
+  return instances.size() == count_records() && !(owner && is_contested) &&
+         std::ranges::all_of(idle_guests, is_guest) && instances.size() <= kMaxRecordCount &&
+         !(owner && instances.contains(*owner)) &&
          ((owner && owner->is_direct()) || (!is_owner_designated && !min_takeover_client));
 }
 
+std::vector<ClientInstance> Ownership::list_candidates() const {
+  std::vector<ClientInstance> candidates = waiters;
+  candidates.insert(candidates.end(), idle_guests.begin(), idle_guests.end());
+  return candidates;
+}
+
 bool Ownership::may_take_over(ClientInstance writer) const {
-  return owner == ClientInstance{writer.client} ||
+  if (is_contested) {
+    return is_guest(writer) && std::ranges::count_if(list_candidates(), is_guest) == 1;
+  }
+  return (owner == ClientInstance{writer.client} && !is_owner_inherited) ||
          (min_takeover_client && writer.client >= *min_takeover_client);
 }
 
@@ -108,9 +188,12 @@ void Ownership::fence_owner() {
 
 void Ownership::set_owner(std::optional<ClientInstance> instance) {
   owner = instance;
-  is_owner_designated = is_owner_inherited = false;
+  is_owner_designated = is_owner_inherited = is_contested = false;
   min_takeover_client.reset();
-  std::erase(waiters, instance);
+  if (instance) {
+    std::erase(waiters, *instance);
+    idle_guests.erase(*instance);
+  }
 }
 
 proto::Ownership to_proto(const Ownership& ownership) {
@@ -130,13 +213,18 @@ proto::Ownership to_proto(const Ownership& ownership) {
   for (const ClientInstance instance : ownership.fenced) {
     encode_instance(instance, *message.add_fenced());
   }
+  for (const ClientInstance instance : ownership.idle_guests) {
+    encode_instance(instance, *message.add_idle_guests());
+  }
+  message.set_is_contested(ownership.is_contested);
   return message;
 }
 
 Ownership from_proto(const proto::Ownership& message) {
   Ownership ownership{.revision = message.revision(),
                       .is_owner_designated = message.is_owner_designated(),
-                      .is_owner_inherited = message.is_owner_inherited()};
+                      .is_owner_inherited = message.is_owner_inherited(),
+                      .is_contested = message.is_contested()};
   if (message.has_owner()) {
     ownership.owner = decode_instance(message.owner());
   }
@@ -148,6 +236,9 @@ Ownership from_proto(const proto::Ownership& message) {
   }
   for (const proto::Ownership::Instance& instance : message.fenced()) {
     ownership.fenced.insert(decode_instance(instance));
+  }
+  for (const proto::Ownership::Instance& instance : message.idle_guests()) {
+    ownership.idle_guests.insert(decode_instance(instance));
   }
   return ownership;
 }

@@ -24,16 +24,24 @@ struct ClientInstance {
 };
 
 struct Ownership {
-  // Of `waiters` and `fenced` together. No record is evicted, so a transition fails at the limit.
+  // Of `waiters`, `idle_guests` and `fenced` together. No record is evicted, so a transition fails
+  // at the limit.
   static constexpr size_t kMaxRecordCount = 2048;
+  // In `fenced`, the inherited guest of a client. Unlike its instance 0, no handover removes it.
+  static constexpr uint64_t kInheritedGuestId = UINT64_MAX;
 
   enum class Verdict { kAccepted, kWaiting, kRefused };
 
   // Before format version 4, the shard stored only the last writer, which may have closed.
   static Ownership from_legacy_writer(std::optional<ClientId> writer);
 
-  // Applies a write that `writer` has issued. No client takes over if `is_owner_connected`.
-  Verdict record_write(ClientInstance writer, bool is_owner_connected);
+  // Applies a write that `writer` has issued, or without `has_data` an ACQUIRE. No client takes
+  // over if `is_rival_connected`: the owner, or a direct waiter of a contested lock.
+  Verdict record_write(ClientInstance writer, bool is_rival_connected, bool has_data = true);
+
+  // Adds `guest` to `idle_guests`, unless it has a record or the limit is reached.
+  void register_guest(ClientInstance guest);
+  bool has_record(ClientInstance instance) const;
 
   // Whether record_write() would accept `writer`, and change nothing.
   bool is_uncontended_owner(ClientInstance writer) const {
@@ -43,7 +51,14 @@ struct Ownership {
   // `instance` has closed, and resends none of its writes.
   void release_instance(ClientInstance instance);
 
+  // From format version 5, follows each removal of records. Any open guest may continue the work of
+  // a former owner, so the only one becomes the owner, and several make the lock contested.
+  void select_successor(bool had_owner);
+
+  // Makes the only open guest of `client` the owner, or designates `client` if it has none, and
+  // fences all others. A fenced guest stays fenced. Fails with kConflict if there are several.
   Status hand_over(ClientId client);
+  Status hand_over_without_registry(ClientId client);  // The rule of format version 4.
   void remove_client(ClientId client);
 
   // Whether the invariants hold: above all, no instance has two states.
@@ -54,16 +69,19 @@ struct Ownership {
   uint64_t revision = 0;  // Increases with each stored change, so a late copy of one has no effect.
   std::optional<ClientInstance> owner;
   bool is_owner_designated = false;  // By a handover, and no instance of its client has written.
-  // The owner has instance 0 but a relay, which has inherited it from release 0.3.0. Only the
-  // choice of the holder depends on it.
+  // The owner has instance 0 but a relay, which has inherited it from release 0.3.0.
   bool is_owner_inherited = false;
   // Set while a direct owner is disconnected. This client and all later ones may take over.
   std::optional<ClientId> min_takeover_client;
   std::vector<ClientInstance> waiters;  // In the order of their first writes.
   std::set<ClientInstance> fenced;
+  std::set<ClientInstance> idle_guests;  // They have opened the volume, and have sent no write.
+  bool is_contested = false;  // There is no owner, and writes wait until only one guest is open.
 
  private:
-  bool is_full() const { return waiters.size() + fenced.size() >= kMaxRecordCount; }
+  size_t count_records() const { return waiters.size() + idle_guests.size() + fenced.size(); }
+  bool is_full() const { return count_records() >= kMaxRecordCount; }
+  std::vector<ClientInstance> list_candidates() const;  // The waiters and the idle guests.
   bool may_take_over(ClientInstance writer) const;
   void fence_owner();
   void set_owner(std::optional<ClientInstance> instance);

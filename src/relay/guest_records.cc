@@ -13,7 +13,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessId, pid, start_time, pid_namespace, pi
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GuestRecord, instance_id, process, export_name,
                                    uses_default_export, has_requested_ownership, has_been_fenced,
                                    is_displaced, has_exited, is_closed, is_connected,
-                                   connection_count, lost_connection_count, size_bytes)
+                                   connection_count, lost_connection_count, size_bytes,
+                                   has_acquired_ownership, is_waiting)
 // NOLINTEND(misc-use-internal-linkage)
 
 namespace {
@@ -43,7 +44,11 @@ bool is_of_earlier_boot(const nlohmann::json& document) {
 }
 
 void decode_guests(const nlohmann::json& document, GuestRecords& guests) {
-  guests = document.at("guests").get<GuestRecords>();
+  for (nlohmann::json entry : document.at("guests")) {
+    entry.emplace("has_acquired_ownership", entry.at("has_requested_ownership"));
+    entry.emplace("is_waiting", false);
+    guests.push_back(entry.get<GuestRecord>());
+  }
   for (GuestRecord& guest : guests) {
     guest.lost_connection_count += std::exchange(guest.connection_count, 0);
     guest.is_closed |= is_of_earlier_boot(document) || guest.lost_connection_count == 0;
@@ -69,7 +74,8 @@ void decode_legacy_guests(const nlohmann::json& document, GuestRecords& guests) 
                       .has_requested_ownership = is_writer,
                       .is_displaced = is_listed("displaced"),
                       .is_connected = entry.at("is_connected"),
-                      .lost_connection_count = std::max<uint32_t>(1, entry.at("sockets").size())};
+                      .lost_connection_count = std::max<uint32_t>(1, entry.at("sockets").size()),
+                      .has_acquired_ownership = is_writer};
     std::istringstream(entry.at("process").get<std::string>()) >> guest.process.pid >>
         guest.process.start_time;
     const auto is_same_guest = [&](const GuestRecord& other) {

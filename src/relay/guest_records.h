@@ -16,17 +16,20 @@ struct GuestRecord {
 
   uint64_t instance_id = 0;  // Random. 0 for the writer of a relay of release 0.3.0.
   ProcessId process;
-  std::string export_name;           // The local name that always selects its URI.
-  bool uses_default_export = false;  // It connects with an empty export name, as libvirt does.
-  bool has_requested_ownership = false;
-  bool has_been_fenced = false;  // A handover may have reversed that.
-  bool is_displaced = false;     // By a relay of release 0.3.0, unknown to the gateway.
+  std::string export_name;               // The local name that always selects its URI.
+  bool uses_default_export = false;      // It connects with an empty export name, as libvirt does.
+  bool has_requested_ownership = false;  // Or has been registered, so it needs a release.
+  bool has_been_fenced = false;          // It stays fenced, whatever a gateway answers later.
+  bool is_displaced = false;             // By a relay of release 0.3.0, unknown to the gateway.
   bool has_exited = false;
   bool is_closed = false;     // Only its release remains, so `instance_id` must not write again.
   bool is_connected = false;  // Stays set if the relay is killed.
   uint32_t connection_count = 0;
   uint32_t lost_connection_count = 0;  // Ended without DISC, and not yet replaced.
   uint64_t size_bytes = 0;             // As of its last handshake. Current for a device.
+  // A file of release 0.4.0 lacks these.
+  bool has_acquired_ownership = false;
+  bool is_waiting = false;  // It has sent a write, and has not acquired the ownership.
 
   // The file lacks these.
   uint32_t device_count = 0;  // The connections and the handshakes.

@@ -1,6 +1,7 @@
 #include "relay/relay.h"
 
 #include "base/log.h"
+#include "base/scope_exit.h"
 #include "nbd/refusal.h"
 #include "nbd/transmission.h"
 
@@ -10,6 +11,7 @@ namespace {
 // A guest can start during a failover, but its start does not hang during a longer outage.
 constexpr Duration kOpenTimeout = 60s;
 constexpr Duration kRetryDelay = 1s;
+constexpr Duration kRivalPollInterval = 50ms;
 constexpr Duration kSizeRefreshInterval = 2s;
 constexpr Duration kRequestPollInterval = 50ms;
 
@@ -49,10 +51,12 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
   GuestDevice(RelayServer& relay, Guest guest) : relay_(relay), guest_(guest) {
     CALDERA_ASSERT(!guest_->is_closed);
     ++guest_->device_count;
+    relay_.devices_.push_back(this);
   }
 
   ~GuestDevice() override {
     tasks_.cancel_all();  // No write may be resent after the release.
+    std::erase(relay_.devices_, this);
     --guest_->device_count;
     if (is_transmitting_) {
       guest_->is_connected = --guest_->connection_count > 0;
@@ -168,6 +172,7 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
         .instance_id = guest_->instance_id,
         .gateways = target.gateways,
         .has_closed = std::bind_front(&GuestDevice::has_peer_closed, this),
+        .prepare_registration = std::bind_front(&GuestDevice::prepare_registration, this),
         .purpose = purpose,
         .sender = sender_,
         .store_sender = std::bind_front(&GuestDevice::store_sender, this),
@@ -177,15 +182,28 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
         std::move(options));
   }
 
-  // A connection that follows a lost one may be an additional one instead of its replacement. If a
-  // fenced guest were released at its DISC, the replacement would connect as a new guest.
+  // The release must also follow a power loss, so the record is stored first.
+  bool prepare_registration() {
+    if (guest_->is_displaced || guest_->has_been_fenced) {
+      return false;  // The gateway may not know that, and must not make it the owner.
+    }
+    if (!std::exchange(guest_->has_requested_ownership, true) || !guest_->is_stored) {
+      guest_->is_stored |= relay_.state_.store_guests(relay_.state_.guests).has_value();
+    }
+    return guest_->is_stored;
+  }
+
+  // A connection that follows a lost one may be an additional one instead of its replacement,
+  // unless it has written. After a release, the replacement would connect as a new guest.
   bool may_reconnect() const {
     if (guest_->is_device()) {
       return !has_disconnected_;
     }
     return guest_->process.is_known() &&
-           (!has_disconnected_ || (follows_lost_connection_ && client_->is_fenced()));
+           (!has_disconnected_ || (follows_lost_connection_ && (!is_writer_ || is_fenced())));
   }
+
+  bool is_fenced() const { return guest_->has_been_fenced || client_->is_fenced(); }
 
   void store_sender(nbd::SenderIds sender) {
     sender_ = sender;
@@ -261,6 +279,10 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
     const bool is_replay =
         write_ids_ != nullptr &&
         write_ids_->has_recovered_slot(operation.get_cookie(), operation.get_offset());
+    if (is_replay && write_ids_->has_applied_slot(operation.get_cookie(), operation.get_offset())) {
+      operation.complete();
+      co_return;
+    }
     Status status = co_await send_write(operation, std::move(data));
     if (is_replay && has_error(status, ErrorCode::kPermissionDenied)) {
       status =
@@ -278,9 +300,11 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
   }
 
   Task<Status> send_write(const nbd::Operation& operation, Buffer data) {
-    if (!is_owner_ && !info_.allows_multiple_connections) {
+    if (!info_.allows_multiple_connections && !may_write_immediately()) {
       CO_RETURN_IF_ERROR(co_await wait_for_ownership());
     }
+    ++sent_write_count_;
+    const ScopeExit end_write([this] { --sent_write_count_; });
     std::optional<uint64_t> cookie;
     if (write_ids_ != nullptr) {
       cookie = write_ids_->assign_cookie(operation.get_cookie(), operation.get_offset(),
@@ -291,27 +315,114 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
         co_await client_->call(command, operation.get_offset(), operation.get_length(),
                                std::move(data), std::bind_front(&GuestDevice::wait_for_space, this),
                                info_.allows_multiple_connections ? cookie : std::nullopt));
+    if (cookie) {
+      write_ids_->record_success(*cookie);
+    }
     co_return Status();
+  }
+
+  bool may_write_immediately() const {
+    return is_owner_ && !is_replaced() && !guest_->has_been_fenced &&
+           (client_->distinguishes_guests() || !has_rival(&GuestRecord::is_waiting));
+  }
+
+  bool is_replaced() const {
+    return is_replaced_ || (write_ids_ != nullptr && write_ids_->is_replaced());
+  }
+
+  Status check_may_write() const {
+    if (guest_->is_displaced || guest_->has_been_fenced) {
+      return make_error(ErrorCode::kPermissionDenied, "the guest is fenced");
+    }
+    if (is_replaced()) {
+      return make_error(ErrorCode::kPermissionDenied,
+                        "another connection of the guest has taken over its writes");
+    }
+    return {};
+  }
+
+  // Ends the writes of the guest's other connections that have written. Returns whether one of them
+  // still has a write in progress, which it may resend.
+  bool replace_writing_connections() {
+    bool has_sent_write = false;
+    for (GuestDevice* const device : relay_.devices_) {
+      const bool has_written =
+          device->is_writer_ || (device->write_ids_ != nullptr && device->write_ids_->was_used());
+      if (device != this && device->guest_ == guest_ && has_written) {
+        device->is_replaced_ = true;
+        if (device->write_ids_ != nullptr) {
+          device->write_ids_->record_replacement();
+        }
+        has_sent_write |= device->sent_write_count_ > 0;
+      }
+    }
+    return has_sent_write;
+  }
+
+  bool is_rival(const GuestRecord& other) const {
+    return &other != &*guest_ && other.export_name == guest_->export_name && !other.is_closed &&
+           !other.has_been_fenced && !other.is_displaced;
+  }
+
+  bool has_rival(bool GuestRecord::* state) const {
+    return std::ranges::any_of(relay_.state_.guests, [&](const GuestRecord& other) {
+      return other.*state && is_rival(other);
+    });
+  }
+
+  // Applies the rule of the lock to the guests of one URI, for a gateway that cannot.
+  Task<Status> wait_for_rivals() {
+    while (!client_->distinguishes_guests() && !guest_->has_acquired_ownership &&
+           has_rival(&GuestRecord::has_acquired_ownership)) {
+      co_await sleep_for(kRivalPollInterval);
+      CO_RETURN_IF_ERROR(check_may_write());
+    }
+    if (!client_->distinguishes_guests()) {
+      for (GuestRecord& other : relay_.state_.guests) {
+        other.has_been_fenced |= other.is_waiting && is_rival(other);
+      }
+      record_acquisition();
+      co_await relay_.store_until_successful();
+    }
+    co_return Status();
+  }
+
+  void record_acquisition() {
+    guest_->is_waiting = false;
+    if (!std::exchange(guest_->has_acquired_ownership, true)) {
+      relay_.update_guest(guest_);
+    }
   }
 
   // The data stays here meanwhile, so that none is in transit if the guest exits.
   Task<Status> wait_for_ownership() {
     const Semaphore::Permit lock = co_await ownership_lock_.acquire();
-    if (is_owner_) {
+    if (may_write_immediately()) {
       co_return Status();
     }
-    if (guest_->is_displaced) {
-      co_return make_error(ErrorCode::kPermissionDenied, "the guest is fenced");
-    }
+    CO_RETURN_IF_ERROR(check_may_write());
     if (!guest_->is_stored) {
       co_await relay_.store_until_successful();
     }
-    if (!std::exchange(guest_->has_requested_ownership, true)) {
+    guest_->has_requested_ownership = true;
+    if (!guest_->has_acquired_ownership && !std::exchange(guest_->is_waiting, true)) {
       relay_.update_guest(guest_);
     }
-    CO_RETURN_IF_ERROR(co_await client_->acquire_ownership(guest_->has_been_fenced));
+    // The gateway can change between the two steps.
+    for (bool is_decided = false; !is_decided;) {
+      const bool is_decided_by_relay = !client_->distinguishes_guests();
+      CO_RETURN_IF_ERROR(co_await wait_for_rivals());
+      CO_RETURN_IF_ERROR(co_await client_->acquire_ownership());
+      is_decided = client_->distinguishes_guests() ||
+                   (is_decided_by_relay && guest_->has_acquired_ownership);
+    }
+    record_acquisition();
+    is_writer_ = true;
+    while (!is_replaced() && replace_writing_connections()) {
+      co_await sleep_for(kRivalPollInterval);
+    }
     is_owner_ = true;
-    co_return Status();
+    co_return check_may_write();
   }
 
   Task<> wait_for_space() {
@@ -338,6 +449,9 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
   bool has_disconnected_ = false;
   bool follows_lost_connection_ = false;
   bool is_owner_ = false;
+  bool is_replaced_ = false;
+  bool is_writer_ = false;  // Stays set if the guest is fenced.
+  size_t sent_write_count_ = 0;
   Instant next_no_space_log_time_;
   TaskScope tasks_;
 };
@@ -398,6 +512,19 @@ void RelayServer::record_exit(const ProcessId& process) {
       update_guest(guest);
     }
   }
+}
+
+void RelayServer::withdraw_registration(uint64_t instance_id) {
+  const auto guest = std::ranges::find(state_.guests, instance_id, &GuestRecord::instance_id);
+  if (guest == state_.guests.end() || guest->is_closed || guest->is_device() ||
+      guest->device_count > 0 || guest->has_acquired_ownership || guest->is_waiting ||
+      guest->has_been_fenced || guest->is_displaced) {
+    return;
+  }
+  const auto released = state_.guests.insert(guest, *guest);
+  guest->instance_id = state_.next_instance_id++;
+  released->has_exited = true;
+  update_guest(released);
 }
 
 void RelayServer::record_device_removal(uint64_t instance_id) {

@@ -58,6 +58,9 @@ class RelayServer {
   Task<Status> resume_client(GuestConnection connection, ConnectionSettings settings);
 
   void record_exit(const ProcessId& process);
+  // For a guest whose exit cannot be detected. Unless it is connected or has sent a write, releases
+  // its instance and gives it a new one, so that it does not keep the lock from others for good.
+  void withdraw_registration(uint64_t instance_id);
   void record_device_removal(uint64_t instance_id);
 
   const GuestRecords& get_guests() const { return state_.guests; }
@@ -83,6 +86,7 @@ class RelayServer {
   Network& network_;
   RelayTargetFinder find_target_;
   RelayState state_;
+  std::vector<GuestDevice*> devices_;
   TaskScope background_store_;
   TaskScope releases_;
 };

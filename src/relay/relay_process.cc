@@ -217,6 +217,8 @@ class RelayProcess {
         exit_watchers_.spawn(watch_process(guest.process, *std::move(pidfd)));
       } else if (has_error(pidfd, ErrorCode::kNotFound)) {
         nbd_relay_.record_exit(guest.process);
+      } else {
+        nbd_relay_.withdraw_registration(guest.instance_id);
       }
     }
   }
@@ -290,9 +292,9 @@ class RelayProcess {
         continue;
       }
       const size_t uri_count = count_uris();
-      // The record of a revoked guest keeps it from reaching a later relay through the link.
+      // The record of a revoked guest keeps it from reaching a later relay of this name or link.
       if (co_await are_all_uris_revoked(uri_count) && clients_.empty() &&
-          (relay_.find_volume_link().empty() || !has_running_guest(relay_))) {
+          !has_running_guest(relay_)) {
         if (const auto lock = try_lock_relay_directory(); lock && count_uris() == uri_count) {
           log_info("relay removed, because its attachment is revoked", {{"name", relay_.name}});
           relay_.remove_files();

@@ -1,9 +1,13 @@
 #include "relay/write_id_table.h"
 
 #include <atomic>
+#include <cstddef>
 #include <ranges>
 
 namespace caldera::relay {
+
+static_assert(offsetof(WriteIdTable::Storage, is_replaced) % (4 * kKiB) != 0,
+              "the field must be in the last page of a connection log of release 0.4.0");
 
 void WriteIdTable::recover_slots(const std::set<uint64_t>& unanswered_cookies) {
   for (size_t index = 0; index < storage_.slot_count; ++index) {
@@ -15,6 +19,19 @@ void WriteIdTable::recover_slots(const std::set<uint64_t>& unanswered_cookies) {
       slot.cookie = 0;
       free_slots_.push_back(index);
     }
+  }
+}
+
+bool WriteIdTable::has_applied_slot(uint64_t guest_cookie, uint64_t offset) const {
+  const auto entry = recovered_slots_.find({guest_cookie, offset});
+  return entry != recovered_slots_.end() && storage_.slots[entry->second].base_version == kApplied;
+}
+
+void WriteIdTable::record_success(uint64_t cookie) {
+  Storage::Slot& slot = storage_.slots[WriteId{.cookie = cookie}.get_slot()];
+  // A guest that uses one cookie for several requests has freed the slot with the first reply.
+  if (slot.cookie == (cookie & ~WriteId::kResendFlag)) {
+    slot.base_version = kApplied;
   }
 }
 

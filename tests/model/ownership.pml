@@ -18,12 +18,14 @@
 // on its newest connection and on an older one, also after the guest has exited. A transition of
 // the lock, with the commit of its write, is one atomic step of the shard. No step depends on a
 // time, and no counter bounds the writes, reconnections, restarts or handovers.
+// ownership_succession.pml adds idle guests, duplicates and guests that share a client.
 
 #define INSTANCE_COUNT 3
 #define NOBODY INSTANCE_COUNT
 #define SELF _pid
 #define NEXT(distance) ((SELF + distance) % INSTANCE_COUNT)
 #define IS_DIRECT(instance) (instance == 2)
+#define GUESTS 3
 #define BIT(element) (1 << (element))
 #define HAS(set, element) (((set) & BIT(element)) != 0)
 #define ADD(set, element) set = set | BIT(element)
@@ -39,6 +41,7 @@ byte owner = NOBODY;
 byte waiters;
 byte fenced;
 byte revoked;
+bool is_contested;
 
 // The connections with a request in transit or waiting, and subsets of them.
 byte requests;
@@ -55,6 +58,7 @@ byte last_writer = NOBODY;  // Until it exits, or an operator's command ends its
 byte waiting;               // They have begun to wait, and have not written since.
 byte overtaken;             // Another instance has written since they began to wait.
 byte contending;            // Their request has overlapped with that of another active instance.
+byte released;              // Their relay has sent RELEASE.
 byte deposed;               // An operator's command has ended their ownership.
 
 // History of the requests.
@@ -67,6 +71,10 @@ byte superseded;  // A write has been applied since it was abandoned.
    ((IS_DIRECT(instance) -> requests : acquisitions) & CONNECTIONS(instance)) != 0)
 #define GET_CONTENDERS(other) (IS_ACTIVE(other) -> BIT(SELF) | BIT(other) : 0)
 #define IS_AWAITED(connection) (connection == NEWEST(SELF) && HAS(running, SELF))
+
+// It is the only guest, and the direct waiter has no connection.
+#define MAY_TAKE_CONTESTED_LOCK \
+  ((waiters & GUESTS) == BIT(SELF) && (requests & CONNECTIONS(2)) == 0)
 
 #ifdef NO_LIVENESS_CHECK
 #define FAILS_LIVENESS_CHECK(connection) false
@@ -124,7 +132,7 @@ inline replace_older_connection(connection) {
 
 inline add_waiter() {
 #ifndef NO_OWNER_RECONNECTION
-  DROP_REQUESTS((HAS(waiters, SELF) || IS_DIRECT(owner) -> 0 : CONNECTIONS(owner)));
+  DROP_REQUESTS((HAS(waiters, SELF) || owner == NOBODY || IS_DIRECT(owner) -> 0 : CONNECTIONS(owner)));
 #endif
   ADD(waiters, SELF);
   ADD(waiting, SELF)
@@ -132,16 +140,18 @@ inline add_waiter() {
 
 inline accept_request(connection) {
   owner = SELF;
+  is_contested = false;
   REMOVE(waiters, SELF);
-#ifndef NO_WAITER_FENCE
-  fenced = fenced | waiters;
-  waiters = 0;
-#endif
   if
   :: HAS(acquisitions, connection) ->
        acquired = acquired | (IS_AWAITED(connection) -> BIT(SELF) : 0);
        send_reply(connection)
-  :: else -> apply_write(connection)
+  :: else ->
+#ifndef NO_WAITER_FENCE
+       fenced = fenced | waiters;
+       waiters = 0;
+#endif
+       apply_write(connection)
   fi
 }
 
@@ -156,8 +166,9 @@ inline evaluate_request(connection) {
 #endif
        send_reply(connection)
   :: else ->
+       assert(!HAS(released, SELF));  // Nothing would remove its record again.
        if
-       :: owner != NOBODY && owner != SELF ->
+       :: (owner != NOBODY && owner != SELF) || (is_contested && !MAY_TAKE_CONTESTED_LOCK) ->
             if
             :: !HAS(outdated, connection) -> replace_older_connection(connection)
             :: else
@@ -173,8 +184,14 @@ inline evaluate_request(connection) {
 }
 
 inline release_instance() {
-  owner = (owner == SELF -> NOBODY : owner);
   REMOVE(waiters, SELF);
+  if
+  :: owner == SELF || is_contested ->  // Ownership::select_successor().
+       owner = (waiters == BIT(0) -> 0 : (waiters == BIT(1) -> 1 : NOBODY));
+       REMOVE(waiters, owner);
+       is_contested = (waiters & GUESTS) != 0
+  :: else
+  fi;
   fenced = fenced & ~(IS_DIRECT(SELF) -> 0 : BIT(SELF))
 }
 
@@ -236,6 +253,7 @@ end:
 #ifndef NO_RELEASE_FENCE
        DROP_REQUESTS(CONNECTIONS(SELF));
 #endif
+       ADD(released, SELF);
        release_instance();
        clear_history()
      }
@@ -249,19 +267,20 @@ end:
   // The gateway's copy of the lock is stale, and the owner's write needs no transition.
   :: d_step { HAS(deposed & requests & ~acquisitions, SELF) -> apply_write(NEWEST(SELF)) }
 #endif
-  // The operator hands the lock over to this instance.
+  // The operator hands the lock over to this instance. A fenced guest stays fenced.
   :: d_step {
-       HAS(running & ~revoked, SELF) && owner != SELF ->
+       HAS(running & ~revoked & ~(fenced & GUESTS), SELF) && owner != SELF ->
        if
        :: owner != NOBODY -> ADD(fenced, owner); depose_instance(owner)
        :: else
        fi;
        owner = SELF;
-       REMOVE(waiters, SELF);
-       REMOVE(fenced, SELF);
+       is_contested = false;
+       fenced = (fenced | waiters) & ~BIT(SELF);
        clear_history();
        contending = contending | waiters |
-                    (HAS(unanswered, SELF) -> GET_CONTENDERS(NEXT(1)) | GET_CONTENDERS(NEXT(2)) : 0)
+                    (HAS(unanswered, SELF) -> GET_CONTENDERS(NEXT(1)) | GET_CONTENDERS(NEXT(2)) : 0);
+       waiters = 0
      }
   // The operator revokes one client.
   :: d_step {

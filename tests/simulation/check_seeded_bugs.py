@@ -74,7 +74,7 @@ BUGS = [
     Bug("dead-owner-fences-waiter", "gateway/ownership_lock.cc",
         'end_instance_writes(*owner, "another client has begun to wait");', ""),
     Bug("takeover-from-silent-owner", "protocol/ownership.cc",
-        "is_owner_connected || !may_take_over(writer)", "is_owner_connected"),
+        "is_rival_connected || !may_take_over(writer)", "is_rival_connected"),
     Bug("no-waiter-fence", "protocol/ownership.cc",
         "fenced.insert(waiters.begin(), waiters.end());", ""),
     Bug("handover-keeps-lease", "metadata/shard/client_commands.cc",

@@ -271,6 +271,9 @@ Task<Result<Guest::ConnectionPointer>> Guest::open_connection() {
   if (!may_be_fenced_ || !has_error(reply, ErrorCode::kPermissionDenied)) {
     CO_RETURN_IF_ERROR(reply);
   }
+  if (reply && identity_.instance_id % 4 != 0) {  // The others have a relay of release 0.4.0.
+    CO_RETURN_IF_ERROR(co_await connection.client->call(nbd::Command::kRegisterInstance, 0, 0));
+  }
   co_return connection.client;
 }
 

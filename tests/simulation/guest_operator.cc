@@ -224,24 +224,42 @@ Task<Status> GuestOperator::hand_over_ownership() {
   GuestPointer former_owner = co_await replace_owner(std::move(successor));
   co_await former_owner->wait_for_write();
   co_await former_owner->send_read();
-  if (context_.random.draw_bool(0.5)) {
+  // With format version 4, the outcome for a relay's guest depends on the time of the finalization.
+  const bool has_known_outcome =
+      former_owner->is_direct() ||
+      context_.cluster.get_configuration().metadata.cluster.initial_format_version !=
+          kFormatVersion4;
+  if (context_.random.draw_bool(0.5) && has_known_outcome) {
     co_return co_await reverse_handover(std::move(former_owner));
   }
   co_await close_guest(std::move(former_owner));
   co_return Status();
 }
 
-// The delayed copies of the writes that were refused must not be applied afterwards.
+// The delayed copies of the writes that were refused must not be applied afterwards. A relay's
+// guest stays fenced, and a new one of its client becomes the owner.
 Task<Status> GuestOperator::reverse_handover(GuestPointer former_owner) {
   record_operation("reversed_handover");
   co_await former_owner->drain_requests();
   owner_->permit_fencing();
   CO_RETURN_IF_ERROR(co_await hand_over_volume(*former_owner));
   owner_->require_fencing();
-  former_owner->restore_ownership(++guest_count_);
+  GuestPointer fenced_guest;
+  if (former_owner->is_direct()) {
+    former_owner->restore_ownership(++guest_count_);
+  } else {
+    fenced_guest = std::move(former_owner);
+    fenced_guest->start_requests();
+    co_await fenced_guest->wait_for_write();
+    former_owner = create_guest(fenced_guest->get_uri(), /*is_direct=*/false);
+    former_owner->permit_writes();
+  }
   co_await sleep_for_random_duration(4 * kMaxStepDelay);
   former_owner->start_requests();
   co_await close_guest(co_await replace_owner(std::move(former_owner)));
+  if (fenced_guest) {
+    co_await close_guest(std::move(fenced_guest));
+  }
   co_return Status();
 }
 

@@ -188,6 +188,7 @@ proto::OpenAttachmentResponse describe_lease(const ShardState& state,
     }
   }
   *response.mutable_ownership() = to_proto(attachment.clients.ownership);
+  response.set_has_guest_registry(state.format_version >= kFormatVersion5);
   response.set_client_key(attachment.clients.key.bytes);
   response.set_first_tagged_client(attachment.clients.key.first_tagged.value);
   if (const SnapshotState* const snapshot = volume.find_snapshot(attachment.target.snapshot)) {

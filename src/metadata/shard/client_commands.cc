@@ -72,7 +72,9 @@ Status hand_over_target(ShardState& state, const proto::Target& target,
                       name);
   }
   Ownership ownership = attachment.get_ownership();
-  RETURN_IF_ERROR(ownership.hand_over(client));
+  RETURN_IF_ERROR(state.format_version >= kFormatVersion5
+                      ? ownership.hand_over(client)
+                      : ownership.hand_over_without_registry(client));
   replace_ownership(state, *id, std::move(ownership));
   return {};
 }
@@ -86,7 +88,11 @@ Status revoke_target_client(ShardState& state, const proto::Target& target,
     return check_no_active_owner(state, attachment);
   }
   Ownership ownership = attachment.get_ownership();
+  const bool had_owner = ownership.owner.has_value();
   ownership.remove_client(client);
+  if (state.format_version >= kFormatVersion5) {
+    ownership.select_successor(had_owner);
+  }
   attachment.clients.listed.erase(client);
   if (attachment.clients.listed.empty()) {
     remove_attachment(state, *id);

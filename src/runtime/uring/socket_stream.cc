@@ -158,9 +158,10 @@ void SocketStream::handle_input_poll(int result) {
   }
 }
 
+// Once `pending_error_` has been taken from the socket, a receive or send reports only a close.
 void SocketStream::end_input(Error error) {
   if (!input_error_) {
-    input_error_ = std::move(error);
+    input_error_ = pending_error_ != 0 ? make_socket_error(pending_error_) : std::move(error);
     ring_.cancel_operation(polls_->input);
     if (input_poller_ != nullptr) {
       input_poller_->remove_socket(get_descriptor());
@@ -295,7 +296,19 @@ bool SocketStream::is_output_acknowledged() const {
 }
 
 bool SocketStream::is_closed_by_peer() const {
-  return input_error_ ? input_error_->detail != kPeerUnreachable : Stream::is_closed_by_peer();
+  if (input_error_) {
+    return input_error_->detail != kPeerUnreachable;
+  }
+  const PeerState state = get_peer_state();
+  if (state != PeerState::kClosed) {
+    return state == PeerState::kOutputEnded;
+  }
+  if (socklen_t size = sizeof(pending_error_); pending_error_ == 0) {
+    ::getsockopt(get_descriptor(), SOL_SOCKET, SO_ERROR, &pending_error_, &size);
+  }
+  // The send of a worker may have taken the error.
+  return pending_error_ == 0 ? !has_offloaded_output()
+                             : make_socket_error(pending_error_).detail != kPeerUnreachable;
 }
 
 Stream::PeerState SocketStream::get_peer_state() const {

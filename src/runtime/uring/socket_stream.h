@@ -74,7 +74,8 @@ class SocketStream final : public Stream {
   InputPoller::Handler input_handler_{[this](int events) { handle_input_poll(events); }};
   std::shared_ptr<Polls> polls_;
   size_t bytes_since_wait_ = 0;
-  size_t offloaded_size_ = 0;  // The input of the SendJob in progress.
+  size_t offloaded_size_ = 0;      // The input of the SendJob in progress.
+  mutable int pending_error_ = 0;  // Of the socket, which reports it only once.
   bool is_next_send_inline_ = false;
   bool is_readable_ = false;
   bool has_hangup_ = false;

@@ -18,8 +18,8 @@ constexpr ClientInstance kLaterDirect{ClientId(2)};
 
 class OwnershipTest : public testing::Test {
  protected:
-  Ownership::Verdict record_write(ClientInstance writer, bool is_owner_connected = false) {
-    const Ownership::Verdict verdict = ownership.record_write(writer, is_owner_connected);
+  Ownership::Verdict record_write(ClientInstance writer, bool is_rival_connected = false) {
+    const Ownership::Verdict verdict = ownership.record_write(writer, is_rival_connected);
     EXPECT_TRUE(ownership.is_valid());
     return verdict;
   }
@@ -60,7 +60,7 @@ TEST_F(OwnershipTest, OnlyALaterClientTakesOverFromADisconnectedOwner) {
   record_write(kDirect);
   ownership.min_takeover_client = kLaterDirect.client;
   EXPECT_EQ(record_write(kGuest), kWaiting);
-  EXPECT_EQ(record_write(kLaterDirect, /*is_owner_connected=*/true), kWaiting);
+  EXPECT_EQ(record_write(kLaterDirect, /*is_rival_connected=*/true), kWaiting);
   EXPECT_EQ(record_write(kLaterDirect), kAccepted);
   EXPECT_EQ(ownership.fenced, (std::set{kDirect, kGuest}));
 }
@@ -73,19 +73,19 @@ TEST_F(OwnershipTest, AnyClientTakesOverFromALegacyWriterUntilThatWrites) {
   EXPECT_EQ(record_write(kDirect), kWaiting);
 }
 
-TEST_F(OwnershipTest, HandoverSelectsTheFirstWaiterOfTheClient) {
+TEST_F(OwnershipTest, HandoverOfFormatVersion4SelectsTheFirstWaiterOfTheClient) {
   record_write(kDirect);
   record_write(kDuplicate);
   record_write(kGuest);
-  ASSERT_TRUE(ownership.hand_over(kGuest.client));
+  ASSERT_TRUE(ownership.hand_over_without_registry(kGuest.client));
   EXPECT_EQ(record_write(kDirect), kRefused);
   EXPECT_EQ(record_write(kGuest), kWaiting);
   EXPECT_EQ(record_write(kDuplicate), kAccepted);
 }
 
-TEST_F(OwnershipTest, HandoverWithoutAWaiterLastsUntilAnInstanceWritesOrCloses) {
+TEST_F(OwnershipTest, HandoverOfFormatVersion4WithoutAWaiterLastsUntilAnInstanceWritesOrCloses) {
   ownership.fenced = {kGuest};
-  ASSERT_TRUE(ownership.hand_over(kGuest.client));
+  ASSERT_TRUE(ownership.hand_over_without_registry(kGuest.client));
   EXPECT_EQ(record_write(kLaterDirect), kWaiting);
   const Ownership designated = ownership;
   EXPECT_EQ(record_write(kGuest), kAccepted);
@@ -94,6 +94,62 @@ TEST_F(OwnershipTest, HandoverWithoutAWaiterLastsUntilAnInstanceWritesOrCloses) 
   ownership = designated;
   ownership.release_instance(kGuest);
   EXPECT_EQ(record_write(kLaterDirect), kAccepted);
+}
+
+TEST_F(OwnershipTest, DesignationIsNeitherUsedNorReleasedByAFencedGuest) {
+  ownership.fenced = {kDuplicate};
+  ASSERT_TRUE(ownership.hand_over(kGuest.client));
+  EXPECT_EQ(record_write(kDuplicate), kRefused);
+  ownership.release_instance(kDuplicate);
+  EXPECT_EQ(record_write(kLaterDirect), kWaiting);
+  EXPECT_EQ(record_write(kGuest), kAccepted);
+}
+
+TEST_F(OwnershipTest, HandoverNeedsOneCandidateOfItsClientAndFencesTheOthers) {
+  const ClientInstance other_guest{ClientId(3), 9};
+  record_write(kDirect);
+  record_write(kDuplicate);
+  ownership.register_guest(kGuest);
+  ownership.register_guest(other_guest);
+  const Ownership previous = ownership;
+  EXPECT_TRUE(has_error(ownership.hand_over(kGuest.client), ErrorCode::kConflict));
+  EXPECT_TRUE(ownership == previous);
+
+  ownership.release_instance(kDuplicate);
+  ASSERT_TRUE(ownership.hand_over(kGuest.client));
+  EXPECT_EQ(ownership.owner, kGuest);
+  EXPECT_EQ(ownership.fenced, (std::set{kDirect, other_guest}));
+}
+
+TEST_F(OwnershipTest, ContestedLockPassesToTheLastOpenGuest) {
+  record_write(kDirect);
+  ownership.register_guest(kGuest);
+  record_write(kDuplicate);
+  ownership.release_instance(kDirect);
+  ownership.select_successor(/*had_owner=*/true);
+  for (const ClientInstance writer : {kDuplicate, kGuest, kLaterDirect}) {
+    EXPECT_EQ(record_write(writer), kWaiting);
+  }
+  ownership.release_instance(kDuplicate);
+  ownership.select_successor(/*had_owner=*/false);
+  EXPECT_EQ(record_write(kLaterDirect), kWaiting);
+  EXPECT_EQ(record_write(kGuest, /*is_rival_connected=*/true), kWaiting);
+  EXPECT_EQ(record_write(kGuest), kAccepted);
+  EXPECT_EQ(ownership.fenced, std::set{kLaterDirect});
+}
+
+TEST_F(OwnershipTest, AcquisitionFencesNoWaiter) {
+  ownership.waiters = {kGuest, kDuplicate};
+  EXPECT_EQ(ownership.record_write(kDuplicate, false, /*has_data=*/false), kAccepted);
+  EXPECT_FALSE(ownership.is_uncontended_owner(kDuplicate));
+  ownership.release_instance(kDuplicate);
+  EXPECT_EQ(record_write(kGuest), kAccepted);
+}
+
+TEST_F(OwnershipTest, NoGuestTakesOverFromAnInheritedOwnerOfItsClient) {
+  record_write({kGuest.client});
+  ownership.is_owner_inherited = true;
+  EXPECT_EQ(record_write(kDuplicate), kWaiting);
 }
 
 TEST_F(OwnershipTest, EvictsNoRecordAtTheLimit) {
@@ -112,10 +168,15 @@ TEST_F(OwnershipTest, RandomTransitionsKeepItValidAndSurviveEncoding) {
   std::mt19937 generator(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   for (size_t step = 0; step < 20000; ++step) {
     const ClientInstance instance{ClientId(generator() % 3), generator() % 3};
-    const uint64_t action = generator() % 8;
+    const uint64_t action = generator() % 9;
+    const bool had_owner = ownership.owner.has_value();
     if (action == 0) {
-      ASSERT_TRUE(ownership.hand_over(instance.client));
-      ASSERT_EQ(ownership.owner.value().client, instance.client);
+      const Ownership previous = ownership;
+      ASSERT_TRUE(ownership.hand_over(instance.client)
+                      ? ownership.owner.value().client == instance.client
+                      : ownership == previous);
+    } else if (action == 8 && !instance.is_direct()) {
+      ownership.register_guest(instance);
     } else if (action == 1) {
       ownership.remove_client(instance.client);
     } else if (action == 2) {
@@ -125,6 +186,7 @@ TEST_F(OwnershipTest, RandomTransitionsKeepItValidAndSurviveEncoding) {
     } else if (record_write(instance, generator() % 2 == 0) == kAccepted) {
       ASSERT_TRUE(ownership.is_uncontended_owner(instance));
     }
+    ownership.select_successor(had_owner);
     ASSERT_TRUE(ownership.is_valid());
     ASSERT_TRUE(from_proto(to_proto(ownership)) == ownership);
   }

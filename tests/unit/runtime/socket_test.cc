@@ -1,4 +1,6 @@
 #include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,6 +10,7 @@
 #include "base/units.h"
 #include "runtime/uring/event_loop.h"
 #include "runtime/uring/socket_network.h"
+#include "runtime/uring/socket_stream.h"
 
 namespace caldera {
 namespace {
@@ -50,6 +53,22 @@ TEST(AddressTest, RequiresAHostAndBracketsAroundIpv6) {
 
 TEST_F(SocketTest, UsesSourceHost) {
   EXPECT_TRUE(connect_pair().server->get_peer_name().starts_with("127.0.0.9:"));
+}
+
+TEST_F(SocketTest, TimeoutWithoutAReceiveIsNoCloseByThePeer) {
+  const Pair pair = connect_pair();
+  const int descriptor = dynamic_cast<uring::SocketStream&>(*pair.server).get_descriptor();
+  const int timeout_ms = 100;
+  ASSERT_EQ(::setsockopt(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof(int)), 0);
+  const std::string data(64 * kKiB, 'x');  // The client reads nothing, so its window closes.
+  while (::send(descriptor, data.data(), data.size(), MSG_DONTWAIT | MSG_NOSIGNAL) > 0) {
+  }
+  while (pair.server->get_peer_state() == Stream::PeerState::kOpen) {
+    loop->run(sleep_briefly());
+  }
+  EXPECT_FALSE(pair.server->is_closed_by_peer());
+  EXPECT_FALSE(loop->run(read_text(*pair.server, 1)));
+  EXPECT_FALSE(pair.server->is_closed_by_peer());
 }
 
 TEST_F(SocketTest, ResolvesHostName) {

@@ -10,6 +10,9 @@ Suspected by a model that read `lacks_backup_state()`, and reproduced by another
 **What failed.** Two attempts did not reproduce the first case. A source that has restarted reports its predecessor anyway, and one that reaches its witnesses is superseded within
 200 ms. It must have been paused or cut off, and still be cut from the storage nodes when the plan is made.
 
+A random test also showed the opposite mistake. A follower that had not yet applied its shard's first volume counted as blank, so a working shard seemed to lack
+the backup. The terms now decide in both directions.
+
 **Cost.** One field for each group in the manifest, from format version 5 on. An earlier backup lacks it, and keeps the second case.
 
 **Tests.** `LaterBackupIsPreferredToTheAbandonedGeneration` and `ABackupIsPreferredToAnOldDiskWithUnappliedEntriesAtItsIndex`.

@@ -57,6 +57,14 @@ bool lacks_backup_state(const ReplicaReport& replica, const MetadataBackup& back
   if (replica.last_index() < indexes.last_index) {
     return true;
   }
+  // The terms decide, unless the backup precedes format version 5, or the log has forgotten them.
+  const proto::LogEntryId& entry = backup.manifest.groups(static_cast<int>(id)).last_entry();
+  const bool knows_terms = entry.term() != 0 && !replica.term_starts().empty() &&
+                           replica.term_starts(0).index() <= entry.index();
+  if (knows_terms) {
+    return replica.confirmed_index() < indexes.confirmed_index &&
+           !raft::holds_entry(replica, entry.index(), entry.term());
+  }
   // A history that arose on old or blank disks still appends entries, but confirms none.
   const bool has_applied_backup_index =
       !replica.has_first_unapplied_command_index() ||
@@ -66,11 +74,8 @@ bool lacks_backup_state(const ReplicaReport& replica, const MetadataBackup& back
   const bool never_had_volume =
       replica.confirmed_index() == 0 && raft::get_generation(replica.last_index()) == 0 &&
       (replica.commit_index() == replica.last_index() || estimate_served_index(replica) == 0);
-  const proto::LogEntryId& entry = backup.manifest.groups(static_cast<int>(id)).last_entry();
-  const bool has_forked =
-      entry.term() != 0 && !raft::holds_entry(replica, entry.index(), entry.term());
   return replica.confirmed_index() < indexes.confirmed_index &&
-         (has_forked || has_applied_backup_index || has_halted_earlier || never_had_volume);
+         (has_applied_backup_index || has_halted_earlier || never_had_volume);
 }
 
 }  // namespace caldera::management

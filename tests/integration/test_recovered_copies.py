@@ -33,12 +33,12 @@ def get_identifiers(cluster: Cluster) -> dict[str, str]:
 
 def test_finalization_separates_the_copies_of_an_earlier_recovery(old: Cluster) -> None:
     old.run("metadata", "remove-shard", 1, "--wait")
-    old.run("metadata", "restore", old.directory / "metadata.backup", "--yes")
+    new = Cluster(old.directory)
+    new.run("metadata", "restore", old.directory / "metadata.backup", "--yes")  # Only the command.
     old.run("metadata", "resume-reclamation", "--yes")
     identifier = get_identifiers(old)["vm"]
     assert get_identifiers(old) == {"vm": identifier, "vm.recovered-1": identifier}
     old.run("volume", "rename", "vm.recovered-1", "copy")
-    new = Cluster(old.directory)
     old.kill_nodes(*old.get_node_names())
     new.start_all()
     guest = Client(new.attach("copy"))

@@ -101,8 +101,17 @@ Task<> renew_generation(Context context, ShardId group, Address node, uint32_t g
   }
 }
 
-// Whether the moves between shards cannot be reconciled while a node runs release 0.4.0.
-Task<bool> needs_format_version_5(Context context) {
+// Whether the cluster group's leader cannot reconcile the moves between shards while a node runs
+// release 0.4.0. A leader of that release does not wait.
+Task<bool> needs_format_version_5(Context context, const proto::Membership& membership) {
+  const std::string leader =
+      format_address(context.cluster.get_cluster_group().get_presumed_leader());
+  if (std::ranges::none_of(membership.services(), [&](const proto::Membership::Service& service) {
+        return service.is_up() && service.registration().raft_address() == leader &&
+               service.version().newest_format_version() >= kFormatVersion5;
+      })) {
+    co_return false;
+  }
   const Result<MoveSurvey> survey =
       co_await survey_moves(context.cluster, context.cluster.get_group_layouts().size() - 1);
   co_return survey ? survey->get_required_format() >= kFormatVersion5
@@ -124,7 +133,7 @@ Task<Status> check_node_releases(Context context) {
       membership, version < kFormatVersion3 ? kFormatVersion3 : kFormatVersion5,
       DownNodePolicy::kIgnore);
   if (has_error(support, ErrorCode::kConflict) &&
-      (version < kFormatVersion3 || co_await needs_format_version_5(context))) {
+      (version < kFormatVersion3 || co_await needs_format_version_5(context, membership))) {
     co_return make_error(ErrorCode::kConflict, "{}. The recovery then finishes by itself",
                          support.error().message);
   }

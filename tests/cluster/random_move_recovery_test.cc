@@ -1,4 +1,5 @@
-// Random moves, backups and recoveries of any groups, with leader changes during the reconciliation.
+// Random moves, backups and recoveries of any groups, with leader changes during the
+// reconciliation.
 #include <algorithm>
 #include <cstdint>
 #include <optional>

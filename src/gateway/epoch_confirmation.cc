@@ -4,11 +4,8 @@
 
 namespace caldera {
 
-EpochConfirmation::EpochConfirmation(const Volume& volume) : lease_(volume.get_lease()) {
-  if (!volume.get_description().has_snapshot_version()) {
-    number_ = lease_->session->request_confirmation();
-  }
-}
+EpochConfirmation::EpochConfirmation(const Volume& volume)
+    : lease_(volume.get_lease()), number_(lease_->session->request_confirmation()) {}
 
 bool EpochConfirmation::is_pending() const {
   return !lease_->is_ended && !lease_->session->is_confirmation_finished(number_);

@@ -15,7 +15,7 @@ class Volume;
 class EpochConfirmation {
  public:
   EpochConfirmation() = default;
-  // `volume` must have a lease. A snapshot never changes, so its confirmation is never pending.
+  // `volume` must have a lease.
   explicit EpochConfirmation(const Volume& volume);
 
   bool is_pending() const;

@@ -11,14 +11,18 @@ namespace {
 
 class StoppedClockTest : public GatewayFixture {
  protected:
-  // Pauses the first gateway, and writes 'b' to block 0 through the second.
-  void replace_paused_gateway() {
+  void pause_gateway() {
     Process& gateway = get_process(NodeRole::kGateway);
     for (const simulation::Node* node : cluster->get_nodes(NodeRole::kMetadata)) {
       cluster->get_simulator().get_links().block_link(node->get_name(), gateway.get_name());
     }
     gateway.pause();
     pause_time = gateway.get_clock().get_time();
+  }
+
+  // Pauses the first gateway, and writes 'b' to block 0 through the second.
+  void replace_paused_gateway() {
+    pause_gateway();
     const auto attachments = run(management::attach_volumes(
         cluster->make_context(), {kVolume},
         {.gateway = get_process(NodeRole::kGateway, 1).get_name(), .is_forced = true}));
@@ -44,6 +48,18 @@ TEST_F(StoppedClockTest, AResumedGatewayServesNoStaleRead) {
   ASSERT_TRUE(write_block(old_client, 0, 'a'));
   replace_paused_gateway();
   const Reply& reply = start_request(old_client, nbd::Command::kRead, 0, kBlockSize);
+  resume_gateway();
+  EXPECT_TRUE(has_error(wait_for_reply(reply), ErrorCode::kPermissionDenied));
+}
+
+TEST_F(StoppedClockTest, AResumedGatewayServesNoDetachedSnapshot) {
+  start_cluster();
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+  nbd::Client& client = connect(create_and_attach_snapshot("first"));
+  ASSERT_EQ(read_block(client, 0), make_block('a'));
+  pause_gateway();
+  ASSERT_TRUE(run(management::detach_snapshots(cluster->make_context(), {{kVolume, "first"}})));
+  const Reply& reply = start_request(client, nbd::Command::kRead, 0, kBlockSize);
   resume_gateway();
   EXPECT_TRUE(has_error(wait_for_reply(reply), ErrorCode::kPermissionDenied));
 }

@@ -1,6 +1,7 @@
 #include "management/drain_check.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 #include "chunk/failure_domain_map.h"
@@ -66,6 +67,9 @@ class DrainCheck {
         add_active_node(node, usage);
       }
     }
+    for (const proto::ShardStatistics& shard : shards) {
+      live_bytes_ += to_raw_bytes(shard.stored_bytes() - shard.dead_bytes());
+    }
   }
 
   Status check_hosts() const {
@@ -93,21 +97,45 @@ class DrainCheck {
                         "{} in stripes of {} hosts, which leaves too little for writes",
                         required_bytes_, capacity_bytes, kFragmentCount);
     }
+    const uint64_t live_limit = compute_live_limit(remaining_capacity_.build());
+    if (removes_usable_node_ && live_bytes_ >= live_limit &&
+        live_bytes_ < compute_live_limit(active_capacity_.build())) {
+      return make_error(ErrorCode::kConflict,
+                        "cannot drain: the remaining nodes would hold {} live bytes, and their "
+                        "limit is {}, so writes of new data would fail",
+                        live_bytes_, live_limit);
+    }
     return {};
   }
 
   // The cluster group also counts the racks, but does not know which hosts and racks are the same.
   Status check_racks() const {
-    if (!make_active_spread(nodes_).can_survive_rack_failure()) {
+    RETURN_IF_ERROR(check_rack_tolerance([](const NodeInfo&) { return true; }, active_hosts_,
+                                         remaining_hosts_));
+    // The fragments of a running node can move only to other running nodes.
+    return removes_usable_node_
+               ? check_rack_tolerance(
+                     [&](const NodeInfo& node) { return node.is_up || !is_remaining(node); },
+                     running_hosts_, remaining_running_hosts_)
+               : Status();
+  }
+
+ private:
+  bool is_remaining(const NodeInfo& node) const { return !names_.contains(node.name); }
+
+  Status check_rack_tolerance(const std::function<bool(const NodeInfo&)>& is_counted,
+                              const HostSpaces& current_hosts,
+                              const HostSpaces& remaining_hosts) const {
+    if (!make_active_spread(nodes_, is_counted).can_survive_rack_failure()) {
       return {};
     }
-    const RackSpread spread =
-        make_active_spread(nodes_, [&](const NodeInfo& node) { return is_remaining(node); });
+    const RackSpread spread = make_active_spread(
+        nodes_, [&](const NodeInfo& node) { return is_counted(node) && is_remaining(node); });
     if (const Status status = spread.check_placement(true); !status) {
       return make_error(ErrorCode::kConflict, "cannot drain: afterwards, {}", status.error());
     }
-    const uint64_t current_bytes = active_hosts_.compute_rack_tolerant_capacity();
-    const uint64_t remaining_bytes = remaining_hosts_.compute_rack_tolerant_capacity();
+    const uint64_t current_bytes = current_hosts.compute_rack_tolerant_capacity();
+    const uint64_t remaining_bytes = remaining_hosts.compute_rack_tolerant_capacity();
     if (needs_space_ && required_bytes_ <= current_bytes && remaining_bytes < current_bytes &&
         !has_working_space(required_bytes_, remaining_bytes)) {
       return make_error(ErrorCode::kConflict,
@@ -117,9 +145,6 @@ class DrainCheck {
     }
     return {};
   }
-
- private:
-  bool is_remaining(const NodeInfo& node) const { return !names_.contains(node.name); }
 
   Status check_gateway_links() const {
     RETURN_IF_ERROR(link_test_status_);
@@ -145,6 +170,10 @@ class DrainCheck {
     const NodeId id(info.id());
     const HostDomain host = get_host_domain(id, info);
     active_hosts_.add_node(host, info.space(), info.rack());
+    active_capacity_.add_node(info);
+    if (info.is_up() || names_.contains(info.name())) {
+      running_hosts_.add_node(host, info.space(), info.rack());
+    }
     if (names_.contains(info.name())) {
       removes_active_node_ = true;
       // Gateways write to a node that reconciles, and to a flapping one if they lack hosts.
@@ -153,6 +182,10 @@ class DrainCheck {
       return;
     }
     remaining_hosts_.add_node(host, info.space(), info.rack());
+    remaining_capacity_.add_node(info);
+    if (info.is_up()) {
+      remaining_running_hosts_.add_node(host, info.space(), info.rack());
+    }
     if (is_in_service(info)) {
       usable_hosts_.add_node(host, info.space());
     }
@@ -162,7 +195,12 @@ class DrainCheck {
   std::vector<NodeInfo> nodes_;
   std::set<std::string> names_;
   uint64_t required_bytes_ = 0;
+  uint64_t live_bytes_ = 0;  // Raw.
+  NominalCapacityBuilder active_capacity_;
+  NominalCapacityBuilder remaining_capacity_;
   HostSpaces active_hosts_;
+  HostSpaces running_hosts_;  // With all drained ones.
+  HostSpaces remaining_running_hosts_;
   HostSpaces remaining_hosts_;
   HostSpaces usable_hosts_;  // The remaining ones that are in service.
   bool removes_active_node_ = false;

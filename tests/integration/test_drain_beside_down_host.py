@@ -2,12 +2,10 @@
 
 from harness.client import ModelClient
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import wait_until
 
 
-@expect_failure("the rack check of a drain counts hosts that are down")
 def test_drain_keeps_rack_tolerance_while_a_host_is_down(start_cluster):
     # rack-0 has 4 hosts, and the other racks have 3. storage-N is in rack N modulo 4.
     cluster = start_cluster(**SMALL_CLUSTER | {"storage_nodes": 13, "racks": 4})
@@ -32,4 +30,4 @@ def test_drain_keeps_rack_tolerance_while_a_host_is_down(start_cluster):
     wait_until(try_drain, "the drain finishes, or is refused for the racks")
 
     exposed_count = cluster.get_status()["exposed_chunk_count"]
-    check_promise(not exposed_count, f"{exposed_count} chunks have 4 fragments in rack-0")
+    assert not exposed_count, f"{exposed_count} chunks have 4 fragments in rack-0"

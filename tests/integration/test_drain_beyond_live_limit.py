@@ -4,7 +4,6 @@ import time
 
 from harness.client import BLOCK_SIZE, TRANSFER_SIZE, Client, generate_data
 from harness.cluster import GIB, MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER, try_write
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
@@ -13,7 +12,6 @@ from harness.waiting import TIMEOUT_SECONDS, wait_until
 DATA_SIZE = 1700 * MIB
 
 
-@expect_failure("the space check of a drain ignores the live limit")
 def test_accepted_drain_leaves_space_for_writes(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER | {"storage_nodes": 13, "disk_size": "256M"})
     client = Client(cluster.create_attached_volume("vm", 2 * GIB))
@@ -37,5 +35,5 @@ def test_accepted_drain_leaves_space_for_writes(start_cluster):
         time.sleep(1)
         write_outcome = try_write(client, TIMEOUT_SECONDS, DATA_SIZE + index * BLOCK_SIZE)
         assert write_outcome in ("ok", "ENOSPC")
-        check_promise(write_outcome == "ok",
-                      f"a write gets {write_outcome} after the drain: outcome={drain_outcome}")
+        assert write_outcome == "ok", (
+            f"a write gets {write_outcome} after the drain: outcome={drain_outcome}")

@@ -90,6 +90,20 @@ TEST_F(TrashTest, ExpiryFreesTheSpaceUnderANewLeader) {
   EXPECT_THAT(run(management::list_cluster_usage(make_context())).value(), IsEmpty());
 }
 
+TEST_F(TrashTest, WrongClocksOnAllNodesExpireNothingEarly) {
+  start_cluster();
+  ASSERT_TRUE(move_to_trash(300));
+  for (const simulation::Node* node : cluster->get_nodes(NodeRole::kMetadata)) {
+    node->process.get_clock().shift_wall_time(31 * 24h);
+  }
+  run_for(130s);
+  restart_nodes(NodeRole::kMetadata);
+  run_for(160s);
+  EXPECT_THAT(list_trash(), SizeIs(1));
+  run_for(40s);
+  EXPECT_THAT(list_trash(), IsEmpty());
+}
+
 TEST_F(TrashTest, RestoredVolumeDoesNotExpire) {
   start_cluster();
   ASSERT_TRUE(move_to_trash(5));

@@ -10,7 +10,6 @@ from datetime import datetime
 import pytest
 
 from harness.cluster import Cluster
-from harness.known_issue import check_promise, expect_failure
 from harness.metadata_node import run_extra_metadata_node
 from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import wait_until
@@ -84,7 +83,6 @@ def force_quorum(cluster: Cluster) -> None:
     wait_until(has_recovered, "the shards are recovered")
 
 
-@expect_failure("a recovery finishes the deletions that began while the shard had no quorum")
 def test_recovery_keeps_trash_entry_that_expired_during_the_outage(extra_nodes):
     cluster = extra_nodes.cluster
     create_volume(cluster, "vm", ADDED_SHARDS[0])
@@ -94,10 +92,9 @@ def test_recovery_keeps_trash_entry_that_expired_during_the_outage(extra_nodes):
 
     force_quorum(cluster)
 
-    check_promise(cluster.run_json("trash", "list"), "vm was deleted before resume-reclamation")
+    assert cluster.run_json("trash", "list"), "vm was deleted before resume-reclamation"
 
 
-@expect_failure("a run checks the suspension before it waits for the shard")
 def test_run_from_the_outage_expires_no_snapshot_after_the_recovery(extra_nodes):
     cluster = extra_nodes.cluster
     for shard in (1, 2, *ADDED_SHARDS):
@@ -130,10 +127,9 @@ def test_run_from_the_outage_expires_no_snapshot_after_the_recovery(extra_nodes)
 
     wait_until(lambda: not get_schedule()["running"], "the run ends")
     deleted_snapshots = expected_snapshots - list_snapshots()
-    check_promise(not deleted_snapshots, f"{deleted_snapshots} expired before resume-reclamation")
+    assert not deleted_snapshots, f"{deleted_snapshots} expired before resume-reclamation"
 
 
-@expect_failure("a restore needs every shard, and the expiry only that of the volume")
 def test_trash_entry_of_a_working_shard_is_restorable_or_kept(extra_nodes):
     cluster = extra_nodes.cluster
     create_volume(cluster, "vm", 1)
@@ -146,5 +142,5 @@ def test_trash_entry_of_a_working_shard_is_restorable_or_kept(extra_nodes):
     finally:
         extra_nodes.signal_majority(signal.SIGCONT)
 
-    check_promise(cluster.run_json("trash", "list") or cluster.run_json("volume", "list"),
-                  f"vm was deleted after its restore had failed: {result.stderr}")
+    assert cluster.run_json("trash", "list") or cluster.run_json("volume", "list"), (
+        f"vm was deleted after its restore had failed: {result.stderr}")

@@ -93,6 +93,22 @@ Status begin_operation(ClusterState& state, uint64_t index,
   return state.directory.begin_operation(index, command, state.shards.size());
 }
 
+Status record_retirement(ClusterState& state, const Command::RecordRetirement& command) {
+  for (const uint32_t node : command.nodes()) {
+    state.nodes.record_retirement(NodeId(node), command.shard_count(), state.shards.size());
+  }
+  return {};
+}
+
+// A new entry starts at 0, because it may have arrived at the end of those seconds.
+void age_trash(ClusterState& state, uint32_t seconds) {
+  const auto previous_ages = std::exchange(state.trash_ages, {});
+  for (const auto& [name, location] : state.directory.get_trashed_volumes()) {
+    const auto previous = previous_ages.find(name);
+    state.trash_ages[name] = previous == previous_ages.end() ? 0 : previous->second + seconds;
+  }
+}
+
 }  // namespace
 
 Status validate_shard_count(uint32_t shard_count) {
@@ -165,7 +181,10 @@ Status ClusterState::dispatch_command(uint64_t index, const Command& command) {
       settle_group(*this, command.settle_group());
       return {};
     case Command::kSetSchedule:
-      return schedules.set_schedule(index, command.set_schedule());
+      return schedules.set_schedule(index, command.set_schedule(), format_version);
+    case Command::kAgeTrash:
+      age_trash(*this, command.age_trash());
+      return {};
     case Command::kDeleteSchedule:
       return schedules.delete_schedule(command.delete_schedule().name(),
                                        get_request_index(command.request_id()));
@@ -203,11 +222,7 @@ Status ClusterState::dispatch_command(uint64_t index, const Command& command) {
       nodes.begin_retirement(command.begin_retirement(), format_version);
       return {};
     case Command::kRecordRetirement:
-      for (const uint32_t node : command.record_retirement().nodes()) {
-        nodes.record_retirement(NodeId(node), command.record_retirement().shard_count(),
-                                shards.size());
-      }
-      return {};
+      return record_retirement(*this, command.record_retirement());
     case Command::kBeginOperation:
       return begin_operation(*this, index, command.begin_operation());
     case Command::kRemoveShard:

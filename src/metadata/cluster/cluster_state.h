@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,8 @@ struct ClusterState {
   IdempotencyTable idempotency_keys;
   Revocations revocations;
   TokenTable api_tokens;
+  // For each name in the trash, the seconds that leaders have counted on their monotonic clocks.
+  std::map<std::string, uint64_t> trash_ages;
   std::string copysets;  // See encode_copysets(). Writers adapt them to their view.
   uint32_t copyset_checksum = 0;
 

@@ -104,6 +104,12 @@ class ClusterCheckpoint final : public raft::Checkpoint {
                           volume.set_group(entry.second.name);
                           volume.set_group_index(entry.second.request_index);
                         }) ||
+           take_records(trash_ages_, kRecordsPerPiece,
+                        [&](const auto& entry) {
+                          Piece::TrashAge& age = *piece.add_trash_ages();
+                          age.set_name(entry.first);
+                          age.set_seconds(entry.second);
+                        }) ||
            take_records(operations_, 1,
                         [&](const auto& entry) { *piece.add_operations() = entry.second; }) ||
            take_records(outcomes_, kRecordsPerPiece,
@@ -121,6 +127,7 @@ class ClusterCheckpoint final : public raft::Checkpoint {
   RemainingRecords<std::map<std::string, VolumeLocation>> volumes_{state_->directory.get_volumes()};
   RemainingRecords<std::map<VolumeId, GroupMembership>> lost_members_{
       state_->directory.get_lost_members()};
+  RemainingRecords<std::map<std::string, uint64_t>> trash_ages_{state_->trash_ages};
   RemainingRecords<std::map<std::string, proto::VolumeOperation>> operations_{
       state_->directory.get_operations()};
   RemainingRecords<std::deque<Piece::Outcome>> outcomes_{state_->directory.get_outcomes()};
@@ -151,6 +158,9 @@ class ClusterStateMachine::Restorer final : public raft::CheckpointRestorer {
     }
     for (const proto::IdempotencyRecord& record : piece.idempotency_records()) {
       state_->idempotency_keys.add_record(record);
+    }
+    for (const Piece::TrashAge& age : piece.trash_ages()) {
+      state_->trash_ages[age.name()] = age.seconds();
     }
     state_->directory.restore_piece(piece);
     return {};
@@ -216,7 +226,8 @@ std::string ClusterStateMachine::apply(uint64_t index, std::string_view command)
   } else if (message.has_set_substitution_time() || message.has_register_service()) {
     record_membership_change(NodeId(message.set_substitution_time().node()));
   } else if (!message.has_begin_operation() && !message.has_finish_operation() &&
-             !message.has_record_attempt() && !message.has_reserve_request_index()) {
+             !message.has_record_attempt() && !message.has_reserve_request_index() &&
+             !message.has_age_trash()) {
     record_membership_change();
   }
   state_changed_.notify_all();

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/group_layout.h"
+#include "protocol/history_methods.h"
 
 namespace caldera {
 namespace {
@@ -36,6 +37,16 @@ Task<> wait_until_groups_available(ClusterClient& cluster, Address address) {
               {{"error", status.error()}});
     co_await sleep_for(kRetryDelay);
   }
+}
+
+Task<Status> check_shard_serving(ClusterClient& cluster, ShardId shard) {
+  constexpr Duration kProbeTimeout = 2s;
+  const auto response = co_await cluster.call_shard(shard, methods::kWaitForWitnesses, {},
+                                                    {.deadline = get_time() + kProbeTimeout});
+  if (!response) {
+    co_return make_error(ErrorCode::kBusy, "shard {} does not serve: {}", shard, response.error());
+  }
+  co_return Status();
 }
 
 }  // namespace caldera

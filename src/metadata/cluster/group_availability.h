@@ -1,4 +1,4 @@
-// Decides when a metadata node may rewrite its damaged disk.
+// Whether other metadata groups work.
 #pragma once
 
 #include "protocol/cluster_client.h"
@@ -8,5 +8,8 @@ namespace caldera {
 // Resumes once each group that has a replica at `address` has a quorum. The replicas there must
 // acknowledge nothing meanwhile, so that the quorum holds every committed entry without them.
 Task<> wait_until_groups_available(ClusterClient& cluster, Address address);
+
+// Fails unless `shard` can complete a change within 2 s.
+Task<Status> check_shard_serving(ClusterClient& cluster, ShardId shard);
 
 }  // namespace caldera

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "base/scope_exit.h"
+#include "metadata/cluster/group_availability.h"
 #include "metadata/shard/move_space.h"
-#include "protocol/history_methods.h"
 #include "protocol/volume_move.h"
 
 namespace caldera {
@@ -34,10 +34,12 @@ Task<Status> MoveGate::begin_move(proto::ClusterCommand command) {
   std::vector<Task<Status>> probes;
   for (const ShardId shard : shards) {
     if (shard != ShardId() && shard.value <= state.shards.size()) {
-      probes.push_back(check_shard_serving(shard));
+      probes.push_back(check_shard_serving(context_.cluster, shard));
     }
   }
-  CO_RETURN_IF_ERROR(co_await run_all(std::move(probes)));
+  if (const Status status = co_await run_all(std::move(probes)); !status) {
+    co_return make_error(ErrorCode::kBusy, "no move begins while {}", status.error());
+  }
   const Semaphore::Permit permit = co_await space_mutex_.acquire();
   CO_RETURN_IF_ERROR(co_await check_move_space(request));
   std::erase_if(hold_expiries_, [](const auto& entry) { return entry.second <= get_time(); });
@@ -116,16 +118,6 @@ Task<Status> MoveGate::check_move_space(const proto::ChangeVolumesRequest& reque
     }
   }
   co_return (co_await ClusterMoveSpace::load(context_.cluster, std::move(query))).check_move();
-}
-
-Task<Status> MoveGate::check_shard_serving(ShardId shard) {
-  const auto response = co_await context_.cluster.call_shard(
-      shard, methods::kWaitForWitnesses, {}, {.deadline = get_time() + kProbeTimeout});
-  if (!response) {
-    co_return make_error(ErrorCode::kBusy, "no move begins while shard {} does not serve: {}",
-                         shard, response.error());
-  }
-  co_return Status();
 }
 
 }  // namespace caldera

@@ -24,7 +24,6 @@ class MoveGate {
   Task<Result<proto::LastMove>> get_last_move(proto::GetLastMoveRequest request);
 
  private:
-  Task<Status> check_shard_serving(ShardId shard);
   Task<Status> check_move_space(const proto::ChangeVolumesRequest& request);
 
   const ClusterContext& context_;

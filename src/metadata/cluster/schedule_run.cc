@@ -2,6 +2,8 @@
 
 #include <fmt/chrono.h>
 
+#include <set>
+
 #include "base/log.h"
 #include "metadata/recovery/witness_wait.h"
 #include "protocol/backup_job_methods.h"
@@ -78,6 +80,7 @@ class RunAttempt {
   // Older snapshots expire only after the new one exists.
   Task<Status> snapshot_shard(ShardId shard) {
     CO_RETURN_IF_ERROR(co_await set_.snapshot_shard(shard));
+    snapshotted_shards_.insert(shard);
     co_return co_await delete_expired_snapshots(shard);
   }
 
@@ -87,8 +90,10 @@ class RunAttempt {
   }
 
   Task<Status> delete_expired_snapshots(ShardId shard) {
-    // Recovered metadata may have a schedule that had been deleted, or a lower `keep_count`.
-    if (context_.get_state().history.is_reclamation_suspended()) {
+    // Recovered metadata may have a schedule that had been deleted, or a lower `keep_count`. A
+    // shard that has not answered yet may be about to be recovered.
+    if (context_.get_state().history.is_reclamation_suspended() ||
+        !snapshotted_shards_.contains(shard)) {
       co_return Status();
     }
     proto::DeleteSnapshotSetRequest deletion;
@@ -113,6 +118,7 @@ class RunAttempt {
   const proto::SnapshotSchedule& schedule_;
   SnapshotSetProgress& progress_;
   SnapshotSet set_;
+  std::set<ShardId> snapshotted_shards_;
 };
 
 }  // namespace

@@ -35,7 +35,8 @@ Status validate_schedule(const proto::SnapshotSchedule::Settings& settings) {
   return {};
 }
 
-Status ScheduleTable::set_schedule(uint64_t index, const proto::SnapshotSchedule& command) {
+Status ScheduleTable::set_schedule(uint64_t index, const proto::SnapshotSchedule& command,
+                                   FormatVersion version) {
   const proto::SnapshotSchedule::Settings& settings = command.settings();
   RETURN_IF_ERROR(validate_schedule(settings));
   const auto current = schedules_.find(settings.name());
@@ -44,6 +45,13 @@ Status ScheduleTable::set_schedule(uint64_t index, const proto::SnapshotSchedule
   if (settings.has_expected() && current_settings != settings.expected().SerializeAsString()) {
     return make_error(ErrorCode::kConflict, "schedule '{}' has changed concurrently",
                       settings.name());
+  }
+  for (const auto& [name, other] : schedules_) {
+    if (version >= kFormatVersion5 && name != settings.name() && settings.has_backup() &&
+        other.settings().backup().repository() == settings.backup().repository()) {
+      return make_error(ErrorCode::kConflict, "schedule '{}' has taken the repository {}", name,
+                        settings.backup().repository());
+    }
   }
   if (schedules_.size() >= kMaxScheduleCount && !schedules_.contains(settings.name())) {
     return make_error(ErrorCode::kNoSpace, "cannot add schedule '{}': the limit is {} schedules",

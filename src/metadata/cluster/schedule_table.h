@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "base/format_version.h"
 #include "base/result.h"
 #include "metadata/cluster/cluster_state.pb.h"
 
@@ -20,7 +21,8 @@ class ScheduleTable {
 
   const std::map<std::string, proto::SnapshotSchedule>& get_schedules() const { return schedules_; }
 
-  Status set_schedule(uint64_t index, const proto::SnapshotSchedule& command);
+  Status set_schedule(uint64_t index, const proto::SnapshotSchedule& command,
+                      FormatVersion version);
   // Fails with kConflict unless `run` is 0 or unfinished.
   Status check_running(uint64_t run) const;
 

@@ -1,6 +1,10 @@
 #include "metadata/cluster/trash.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "base/log.h"
+#include "metadata/cluster/group_availability.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/trash_name.h"
 
@@ -11,14 +15,64 @@ constexpr Duration kExpiryInterval = 2s;
 constexpr Duration kDeletionTimeout = 10s;
 constexpr int kMaxBatchSize = 512;
 
+// A change of the leader loses up to this much of the entries' ages.
+constexpr Duration kAgeInterval = 10s;
+
+// Counts the time that entries spend in the trash, so that wrong wall clocks expire none.
+class TrashTimer {
+ public:
+  explicit TrashTimer(const ClusterContext& context) : context_(context) {}
+
+  Task<> log_ages() {
+    const ClusterState& state = context_.get_state();
+    const auto names = std::views::keys(state.directory.get_trashed_volumes());
+    if (state.format_version < kFormatVersion5 ||
+        (std::ranges::equal(names, std::views::keys(state.trash_ages)) &&
+         (state.trash_ages.empty() || get_time() < log_time_ + kAgeInterval))) {
+      co_return;
+    }
+    proto::ClusterCommand command;
+    const Duration elapsed = get_time() - log_time_;
+    command.set_age_trash(elapsed / 1s);
+    // A failed proposal may still apply, so its seconds are never proposed again.
+    std::ignore = co_await propose_cluster_command(context_.group, std::move(command));
+    log_time_ = get_time() - elapsed % 1s;
+  }
+
+  void exclude_time(Duration duration) { log_time_ += duration; }
+
+  bool has_aged(const std::string& name, int64_t seconds) const {
+    const ClusterState& state = context_.get_state();
+    const auto age = state.trash_ages.find(name);
+    return state.format_version < kFormatVersion5 ||
+           (age != state.trash_ages.end() &&
+            std::cmp_greater_equal(age->second + (get_time() - log_time_) / 1s, seconds));
+  }
+
+ private:
+  const ClusterContext& context_;
+  Instant log_time_ = get_time();
+};
+
+// A restore needs every shard.
+Task<Status> check_restore_possible(const ClusterContext& context) {
+  std::vector<Task<Status>> probes;
+  for (const proto::GroupLayout& shard : context.get_state().shards) {
+    probes.push_back(check_shard_serving(context.cluster, ShardId(shard.id())));
+  }
+  return run_all(std::move(probes));
+}
+
 // A locked name is being restored or deleted.
-proto::ChangeVolumesRequest make_expiry_request(const VolumeDirectory& directory, int64_t now) {
+proto::ChangeVolumesRequest make_expiry_request(const VolumeDirectory& directory, int64_t now,
+                                                const TrashTimer& timer) {
   proto::ChangeVolumesRequest request;
   request.mutable_remove();
   for (const auto& [name, location] : directory.get_trashed_volumes()) {
     const std::optional<TrashName> parsed = parse_trash_name(name);
-    if (parsed && parsed->expiry_time < now && !directory.is_locked(name) &&
-        request.names_size() < kMaxBatchSize) {
+    if (parsed && parsed->expiry_time < now &&
+        timer.has_aged(name, parsed->expiry_time - parsed->deletion_time) &&
+        !directory.is_locked(name) && request.names_size() < kMaxBatchSize) {
       request.add_names(name);
     }
   }
@@ -37,8 +91,16 @@ void assign_trash_name(proto::ChangeVolumesRequest& request, ClusterTime time, u
 }
 
 Task<> delete_expired_volumes(ClusterContext context) {
+  TrashTimer timer(context);
   while (true) {
+    const Instant start_time = get_time();
     co_await sleep_for(kExpiryInterval);
+    if (!context.get_state().directory.get_trashed_volumes().empty() &&
+        !co_await check_restore_possible(context)) {
+      timer.exclude_time(get_time() - start_time);
+      continue;
+    }
+    co_await timer.log_ages();
     if (context.get_state().directory.get_trashed_volumes().empty()) {
       continue;
     }
@@ -48,7 +110,7 @@ Task<> delete_expired_volumes(ClusterContext context) {
       continue;
     }
     proto::ChangeVolumesRequest request =
-        make_expiry_request(context.get_state().directory, time->get_earliest_seconds());
+        make_expiry_request(context.get_state().directory, time->get_earliest_seconds(), timer);
     if (request.names().empty()) {
       continue;
     }

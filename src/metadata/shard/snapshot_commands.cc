@@ -216,6 +216,11 @@ Result<proto::DeleteSnapshotSetResponse> delete_snapshot_set(
   if (request.has_expired() && !is_newest_run(state, request.expired().run())) {
     return response;
   }
+  // The run may have begun before this shard's recovery.
+  if (request.has_expired() && state.format_version >= kFormatVersion5 &&
+      state.history.is_reclamation_suspended()) {
+    return response;
+  }
   std::vector<proto::Target> targets;
   response.set_next_start_after(
       queries::visit_page(state.volumes, VolumeId(request.start_after()), request.page_size(),

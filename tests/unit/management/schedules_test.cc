@@ -153,6 +153,19 @@ TEST_F(SchedulesTest, ConcurrentChangesOfDifferentSettingsAllApply) {
   EXPECT_THAT(run(get_volume_info, "web")->limits, testing::FieldsAre(200, kMiB, 1));
 }
 
+TEST_F(SchedulesTest, ConcurrentSchedulesCannotShareARepository) {
+  std::vector<Task<Status>> changes;
+  for (const char* const name : {"hourly", "weekly"}) {
+    changes.push_back(set_schedule(make_context(), {.name = name,
+                                                    .keep_count = 1,
+                                                    .repository = "s3://backups/site",
+                                                    .backup_keep_count = 2}));
+  }
+  EXPECT_THAT(get_client_process().run(wait_for_all(std::move(changes))),
+              testing::UnorderedElementsAre(is_success(),
+                                            is_error(ErrorCode::kInvalidArgument, "already uses")));
+}
+
 TEST_F(SchedulesTest, RunWhoseNameExistsIsReported) {
   ASSERT_THAT(run(set_schedule, {.name = "s", .interval_seconds = 60, .keep_count = 9}),
               is_success());

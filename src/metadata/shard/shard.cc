@@ -517,6 +517,8 @@ Task<Result<proto::ReportMissingResponse>> Shard::report_missing(
       co_return response;
     }
   }
+  // The node reports each loss once in a pass, so a history that is discarded must not take it.
+  CO_RETURN_IF_ERROR(check_serving(/*needs_current_history=*/get_state().last_identifier != 0));
   CO_RETURN_IF_ERROR(co_await replica_.propose(commands::kMarkMissing, request));
   co_return response;
 }

@@ -13,5 +13,8 @@ them to its `ClusterSummary`. Without a leader, the survey also asks empty repli
 refusal was removed. A running shard without such heartbeats [was then emptied](shard-without-heartbeats-emptied.md), which is worse. The
 search stays, and the refusal is back for a shard that it does not find.
 
+**Considered, not built.** A running storage node has the shards' layouts in its cluster view. But that view is up to 10 s old and ends with the process, so it can
+name addresses that a running shard has left, and the recovery would empty that shard. The witnesses would have to store each layout before it takes effect.
+
 **Tests.** `test_lost_shard_and_dead_host_do_not_block_a_restore` is expected to fail. `test_running_shard_is_found_without_a_cluster_group` replaces the test of the
 refusal: it has the same steps, and requires that the first command keeps the shard.

@@ -73,7 +73,8 @@ class RequestStatistics {
 
 // What the server maintains for all connections to one disk, including those that have ended.
 struct DiskState {
-  uint64_t pending_write_bytes = 0;  // Of the modifications that the device has not ended.
+  uint64_t pending_write_bytes = 0;      // Of the modifications that the device has not ended.
+  uint64_t max_stalled_write_bytes = 0;  // Replaces a lower limit of those while they are stalled.
   WaitQueue write_memory_released;
   RequestStatistics writes;
   RequestStatistics reads;

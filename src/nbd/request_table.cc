@@ -126,10 +126,12 @@ bool RequestTable::admits_modification() const {
   const auto is_stalled = [](const RequestStatistics& statistics) {
     return statistics.get_stall_duration(get_cached_time()) >= kMinStallDuration;
   };
-  return held_bytes < kMaxPendingWriteBytes &&
-         (memory_->writes.admits_holder(held_bytes) ||
-          ((is_stalled(disk_->writes) || is_stalled(disk_->discards)) &&
-           memory_->writes.admits_stalled_holder(held_bytes)));
+  if (held_bytes < kMaxPendingWriteBytes && memory_->writes.admits_holder(held_bytes)) {
+    return true;
+  }
+  return held_bytes < std::max(kMaxPendingWriteBytes, disk_->max_stalled_write_bytes) &&
+         (is_stalled(disk_->writes) || is_stalled(disk_->discards)) &&
+         memory_->writes.admits_stalled_holder(held_bytes);
 }
 
 // Each notification admits one slice of every waiting connection, so that none starves.

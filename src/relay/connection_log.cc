@@ -12,7 +12,7 @@ namespace {
 // A relay continues the connections of earlier releases, so a new layout needs a conversion.
 constexpr uint64_t kLayoutVersion = 1;
 
-// Far above what nbd::Transmission accepts for one connection. Unused pages take no memory.
+// Above the writes that the relay accepts from one connection. Unused pages take no memory.
 constexpr size_t kAreaSize = 512 * kMiB;
 constexpr size_t kHeaderSize = 4 * kKiB;
 constexpr size_t kMinCompactionSize = 128 * kKiB;
@@ -150,8 +150,21 @@ size_t ConnectionLog::get_unsent_size() const {
   return state.output_size - state.sent_size - state.last_send.msg_len;
 }
 
+bool ConnectionLog::is_full(size_t size) const {
+  return get_input().size() - answered_size_ + size > kAreaSize;
+}
+
+bool ConnectionLog::has_disconnect_request() {
+  index_requests();
+  return std::ranges::any_of(request_offsets_, [&](const auto& entry) {
+    return load_record<nbd::RequestHeader>(get_input().subspan(entry.second)).get_command() ==
+           nbd::Command::kDisconnect;
+  });
+}
+
 ssize_t ConnectionLog::receive_input(const FileDescriptor& socket, size_t max_size) {
-  if (answered_size_ >= std::max(kMinCompactionSize, get_input().size() / 4 * 3)) {
+  if (answered_size_ >= std::max(kMinCompactionSize, get_input().size() / 4 * 3) ||
+      get_input().size() + max_size > kAreaSize) {
     compact_input();
   }
   update_state([](State&) {});

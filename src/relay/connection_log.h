@@ -32,6 +32,12 @@ class ConnectionLog {
   ssize_t receive_input(const FileDescriptor& socket, size_t max_size);
   ssize_t send_output(const FileDescriptor& socket);
 
+  // Whether receive_input() has no room for `size` bytes, even without the answered requests.
+  bool is_full(size_t size) const;
+
+  // Whether a complete DISC has been received, even if it has not been read.
+  bool has_disconnect_request();
+
   // Copies input that has been received and not yet read, and returns the byte count.
   size_t read_input(MutableByteSpan destination);
 

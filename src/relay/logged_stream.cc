@@ -44,6 +44,12 @@ LoggedStream::~LoggedStream() {
 
 const FileDescriptor& LoggedStream::get_socket() const { return poll_->socket; }
 
+bool LoggedStream::has_received_disconnect() {
+  while (get_peer_state() == PeerState::kClosed && log_->receive_input(get_socket(), kMiB) > 0) {
+  }
+  return log_->has_disconnect_request();
+}
+
 void LoggedStream::start_input_poll() {
   io_uring_sqe* entry = ring_.allocate_entry();
   io_uring_prep_poll_multishot(entry, get_socket().get_value(), kInputEvents);
@@ -61,7 +67,7 @@ void LoggedStream::handle_input_events(int events) {
 }
 
 void LoggedStream::notify_when_readable(Runnable& reader) {
-  if (is_readable_) {
+  if (is_readable_ && !is_log_full_) {
     Scheduler::get_current().schedule_after_poll(reader);
   } else {
     became_readable_.add_waiter(reader);
@@ -71,6 +77,11 @@ void LoggedStream::notify_when_readable(Runnable& reader) {
 Result<size_t> LoggedStream::receive_bytes(MutableByteSpan destination) {
   if (const size_t byte_count = log_->read_input(destination); byte_count > 0 || !is_readable_) {
     return byte_count;
+  }
+  // A request leaves the log only when its reply enters it, which waits for the peer to receive.
+  is_log_full_ = get_queued_bytes() > 0 && log_->is_full(destination.size());
+  if (is_log_full_) {
+    return 0;
   }
   postpone_memory_release();
   const ssize_t result = log_->receive_input(get_socket(), destination.size());
@@ -97,6 +108,9 @@ void LoggedStream::send_output() {
   if (has_output_failed_) {
     shutdown(get_socket().get_value(), SHUT_RD);  // Bounds the input, which stays in the log.
     get_output().remove_prefix(get_output().get_size());
+  }
+  if (std::exchange(is_log_full_, false)) {
+    became_readable_.notify_all();
   }
   sent_.notify_all();
   if (get_queued_bytes() > 0 && output_waiter_.empty()) {

@@ -16,6 +16,9 @@ class LoggedStream final : public Stream {
   const FileDescriptor& get_socket() const;
   ConnectionLog& get_log() const { return *log_; }
 
+  // Whether the peer has sent DISC, possibly behind unread requests. Call it after the last read.
+  bool has_received_disconnect();
+
   void notify_when_readable(Runnable& reader) override;
   size_t get_queued_bytes() const override;
   bool is_output_acknowledged() const override { return get_queued_bytes() == 0; }
@@ -40,6 +43,7 @@ class LoggedStream final : public Stream {
   std::shared_ptr<Poll> poll_;
   std::unique_ptr<ConnectionLog> log_;
   bool is_readable_ = true;
+  bool is_log_full_ = false;  // Until the next send, which can remove requests from it.
   bool has_input_ended_ = false;
   bool has_peer_closed_ = false;
   bool has_output_failed_ = false;

@@ -11,6 +11,8 @@ namespace {
 // A guest can start during a failover, but its start does not hang during a longer outage.
 constexpr Duration kOpenTimeout = 60s;
 constexpr Duration kRetryDelay = 1s;
+// QEMU has at most 16 requests in flight, so its read passes any writes that wait.
+constexpr uint64_t kMaxStalledWriteBytes = 15 * uint64_t{nbd::kMaxPayloadSize};
 constexpr Duration kRivalPollInterval = 50ms;
 constexpr Duration kSizeRefreshInterval = 2s;
 constexpr Duration kRequestPollInterval = 50ms;
@@ -70,6 +72,7 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
     info_ = {.size_bytes = client_->get_size(),
              .is_read_only = client_->has_flag(nbd::kExportReadOnly),
              .allows_multiple_connections = client_->has_flag(nbd::kExportCanMultiConn)};
+    info_.disk->max_stalled_write_bytes = kMaxStalledWriteBytes;
     tasks_.spawn(client_->maintain_connection());  // A detach then needs --force.
     co_return Status();
   }
@@ -101,6 +104,7 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
   void set_connection(GuestConnection connection) {
     stream_ = &connection.stream;
     write_ids_ = connection.write_ids;
+    has_received_disconnect_ = std::move(connection.has_received_disconnect);
     if (write_ids_ != nullptr && client_) {
       write_ids_->set_sender(sender_);
     } else if (write_ids_ != nullptr) {
@@ -112,7 +116,11 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
     if (guest_->is_device()) {
       tasks_.spawn(follow_volume_size());
     }
-    co_return co_await serve_device(*stream_, *this, settings);
+    const Status status = co_await serve_device(*stream_, *this, settings);
+    // The close ends the connection even if its DISC is behind writes that wait.
+    has_disconnected_ =
+        has_disconnected_ || (has_received_disconnect_ && has_received_disconnect_());
+    co_return status;
   }
 
   uint64_t get_instance_id() const { return guest_->instance_id; }
@@ -437,6 +445,7 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
   Guest guest_;
   Stream* stream_ = nullptr;
   WriteIdTable* write_ids_ = nullptr;
+  std::function<bool()> has_received_disconnect_;
   nbd::SenderIds sender_;
   std::unique_ptr<nbd::ReconnectingClient> client_;
   // BLOCK_STATUS needs structured replies, which exclude the extensions for shared disks.

@@ -29,7 +29,8 @@ struct ConnectionSettings {
 
 struct GuestConnection {
   Stream& stream;
-  WriteIdTable* write_ids = nullptr;  // Null if the connection ends with this process.
+  WriteIdTable* write_ids = nullptr;              // Null if the connection ends with this process.
+  std::function<bool()> has_received_disconnect;  // Also finds one behind unread requests.
 };
 
 // Returns how a connection continues after its handshake, whose last reply is still queued.

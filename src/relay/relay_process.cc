@@ -81,6 +81,11 @@ std::optional<FileDescriptor> try_lock_relay_directory() {
   return directory;
 }
 
+GuestConnection make_guest_connection(LoggedStream& stream) {
+  return {stream, &stream.get_log().get_write_ids(),
+          std::bind_front(&LoggedStream::has_received_disconnect, &stream)};
+}
+
 class RelayProcess {
  public:
   RelayProcess(const Relay& relay, Network& network, RelayState state)
@@ -132,13 +137,13 @@ class RelayProcess {
         log_warning("connection will end with the relay", {{"error", log.error()}});
         return {*stream};
       }
-      WriteIdTable& write_ids = (*log)->get_write_ids();
       auto logged_stream =
           std::make_unique<LoggedStream>(ring_, std::move(socket), *std::move(log));
       streams_.push_back(logged_stream.get());
       store_streams();
+      GuestConnection connection = make_guest_connection(*logged_stream);
       stream = std::move(logged_stream);
-      return {*stream, &write_ids};
+      return connection;
     };
     const Status status = co_await nbd_relay_.serve_client(*stream, peer.id, replace_stream);
     finish_client(status, std::move(peer));
@@ -178,9 +183,8 @@ class RelayProcess {
   Task<> resume_client(std::unique_ptr<LoggedStream> stream) {
     const ScopeExit unregister([&] { unregister_stream(stream.get()); });
     PeerProcess peer = identify_peer(stream->get_socket());
-    ConnectionLog& log = stream->get_log();
-    const Status status =
-        co_await nbd_relay_.resume_client({*stream, &log.get_write_ids()}, log.get_settings());
+    const Status status = co_await nbd_relay_.resume_client(make_guest_connection(*stream),
+                                                            stream->get_log().get_settings());
     finish_client(status, std::move(peer));
   }
 

@@ -9,14 +9,14 @@ import struct
 import pytest
 
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.relay import attach_for_qemu, get_relay
 from harness.scenarios import SMALL_CLUSTER
-from harness.waiting import TIMEOUT_SECONDS
+from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 REQUEST, REQUEST_MAGIC = struct.Struct(">I2xHQQI"), 0x25609513
 REPLY = struct.Struct(">IIQ")
-COMMAND_READ, COMMAND_WRITE = 0, 1
+COMMAND_READ, COMMAND_WRITE, COMMAND_DISCONNECT = 0, 1, 2
+MAX_REQUEST_COUNT = 1024  # The relay reads no further request of a connection.
 OPTION_EXPORT_NAME = 1
 HANDSHAKE_FLAGS = 3
 GREETING_SIZE, EXPORT_REPLY_SIZE = 18, 10
@@ -47,8 +47,7 @@ def send_writes(connection, write_count):
     return write_count
 
 
-@pytest.mark.parametrize("write_count", [16, pytest.param(140, marks=expect_failure(
-    "the connection log keeps each request until its reply can be sent, without backpressure"))])
+@pytest.mark.parametrize("write_count", [16, 140])
 def test_relay_survives_writes_behind_an_unread_reply(start_cluster, write_count):
     cluster = start_cluster(**SMALL_CLUSTER | {"disk_size": "96M"})
     cluster.run("volume", "create", "vm", "--size", READ_LENGTH + WRITE_LENGTH)
@@ -61,9 +60,25 @@ def test_relay_survives_writes_behind_an_unread_reply(start_cluster, write_count
 
         sent_count = send_writes(connection, write_count)
 
-        check_promise(not select.select([relay_pidfd], [], [], 1)[0],
-                      f"the relay exited after {sent_count} writes of {WRITE_LENGTH} bytes")
+        assert not select.select([relay_pidfd], [], [], 1)[0], (
+            f"the relay exited after {sent_count} writes of {WRITE_LENGTH} bytes")
         connection.settimeout(TIMEOUT_SECONDS)
         with connection.makefile("rb") as replies:
             assert replies.read(REPLY.size + READ_LENGTH)[REPLY.size:] == bytes(READ_LENGTH)
             assert not any(REPLY.unpack(replies.read(REPLY.size))[1] for _ in range(sent_count))
+
+
+def test_disconnect_behind_unread_writes_ends_the_guest(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    cluster.run("volume", "create", "vm", "--size", READ_LENGTH + WRITE_LENGTH)
+    image_options = attach_for_qemu(cluster)
+    with socket.socket(socket.AF_UNIX) as connection:
+        open_export(connection, image_options)
+        send_writes(connection, 1)
+        assert not REPLY.unpack(connection.makefile("rb").read(REPLY.size))[1]
+        cluster.kill_nodes("storage-0")
+        for cookie in range(MAX_REQUEST_COUNT + 1):
+            connection.sendall(REQUEST.pack(REQUEST_MAGIC, COMMAND_WRITE, cookie, 0, 1) + b"w")
+        connection.sendall(REQUEST.pack(REQUEST_MAGIC, COMMAND_DISCONNECT, 0, 0, 0))
+
+    wait_until(lambda: not cluster.get_clients("vm")[0]["is_owner"], "the guest is released")

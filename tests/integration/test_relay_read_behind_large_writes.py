@@ -5,19 +5,12 @@ import os
 import pytest
 
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
-from harness.relay import (attach_for_qemu, has_output, read_output, run_guest, run_io,
-                           write_pattern)
+from harness.relay import attach_for_qemu, read_output, run_guest, run_io, write_pattern
 from harness.scenarios import SMALL_CLUSTER
-from harness.waiting import TIMEOUT_SECONDS
-
-RELAY_WRITE_LIMIT = 32 * MIB
-READ_TIMEOUT_SECONDS = 15
 
 
 @pytest.mark.parametrize("cause", ["other_owner", "ten_storage_hosts"])
-@pytest.mark.parametrize("write_length", [15 * MIB, pytest.param(17 * MIB, marks=expect_failure(
-    "the relay stops reading its guest's socket while 32 MiB of writes wait"))])
+@pytest.mark.parametrize("write_length", [15 * MIB, 17 * MIB])
 def test_read_continues_behind_waiting_writes(start_cluster, cause, write_length):
     cluster = start_cluster(**SMALL_CLUSTER)
     cluster.run("volume", "create", "vm", "--size", 64 * MIB)
@@ -32,8 +25,4 @@ def test_read_continues_behind_waiting_writes(start_cluster, cause, write_length
 
         os.write(guest.stdin.fileno(), b"read -P 7 0 4k\n")
 
-        is_above_limit = 2 * write_length > RELAY_WRITE_LIMIT
-        timeout_seconds = READ_TIMEOUT_SECONDS if is_above_limit else TIMEOUT_SECONDS
-        check_promise(has_output(guest, timeout_seconds),
-                      f"the read got no reply in {timeout_seconds} s")
         assert read_output(guest).startswith("read 4096/4096")

@@ -6,19 +6,14 @@ import pytest
 
 from harness.cluster import MIB
 from harness.device_host import create_device_host
-from harness.known_issue import check_promise_within, expect_failure
 from harness.scenarios import SMALL_CLUSTER
-from harness.waiting import TIMEOUT_SECONDS, wait_until
+from harness.waiting import wait_until
 from test_mapped_devices import DEVICE, count_pending_writes, format_write, get_clients
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="dpkg and virtiofsd need root")
 
-RELAY_WRITE_LIMIT_MIB = 32
-RELEASE_TIMEOUT_SECONDS = 15
 
-
-@pytest.mark.parametrize("write_count", [8, pytest.param(40, marks=expect_failure(
-    "the relay does not parse the DISC behind 32 MiB of writes, and awaits a reconnection"))])
+@pytest.mark.parametrize("write_count", [8, 40])
 def test_forced_removal_releases_the_volume(start_cluster, scratch_directory, write_count):
     cluster = start_cluster(**SMALL_CLUSTER | {"disk_size": "96M"})
     uri = cluster.create_attached_volume("vm", 64 * MIB)
@@ -38,6 +33,4 @@ def test_forced_removal_releases_the_volume(start_cluster, scratch_directory, wr
         host.wait_for_job(expected_status=1)
         cluster.start_nodes("storage-0")
 
-        check_promise_within(
-            RELEASE_TIMEOUT_SECONDS if write_count > RELAY_WRITE_LIMIT_MIB else TIMEOUT_SECONDS,
-            lambda: not get_clients(cluster)[0]["is_owner"], "the removed device is the owner")
+        wait_until(lambda: not get_clients(cluster)[0]["is_owner"], "the device is released")

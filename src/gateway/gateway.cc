@@ -147,9 +147,8 @@ Task<> Gateway::serve_connection(std::unique_ptr<Stream> stream, nbd::Handshake 
 }
 
 Task<Result<std::unique_ptr<nbd::BlockDevice>>> Gateway::open_device(std::string export_name) {
-  CO_ASSIGN_OR_RETURN(ExportName name, parse_export_name(export_name));
-  name = get_original_name(std::move(name));
-  ExportName volume_name = name;
+  CO_ASSIGN_OR_RETURN(const ExportName name, parse_export_name(export_name));
+  ExportName volume_name = get_original_name(name);
   volume_name.client = {};
   const std::string key = format_export_name(volume_name);
   std::shared_ptr<OpenVolume> open_volume;

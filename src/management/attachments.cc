@@ -297,12 +297,14 @@ Task<Result<std::vector<Attachment>>> attach_targets(Context context, const Targ
           attachments[index].failover_addresses =
               list_failover_addresses(gateways, result.gateway());
         }
-        attachments[index].uri = format_uri(
-            gateways.endpoints.at(result.gateway()),
-            format_export_name(
-                get_original_name({targets[index].shard, AttachmentId(result.attachment()),
-                                   result.secret(), ClientId(result.client())}),
-                context.cluster.get_format_version()));
+        const ExportName name{targets[index].shard, AttachmentId(result.attachment()),
+                              result.secret(), ClientId(result.client())};
+        const FormatVersion version = context.cluster.get_format_version();
+        // Release 0.4.0 would start a second relay for an attachment's name in another shard.
+        attachments[index].uri =
+            format_uri(gateways.endpoints.at(result.gateway()),
+                       format_export_name(
+                           version < kFormatVersion5 ? get_original_name(name) : name, version));
         return {};
       }));
   co_return attachments;

@@ -35,7 +35,7 @@ std::optional<Redirect> find_redirect(const Error& error);
 uint64_t qualify_identifier(ShardId shard, uint64_t identifier);
 bool is_qualified_identifier(uint64_t identifier);
 
-// Returns the name that the attachment had before its first move, which is the one in its URIs.
+// Returns the name that the attachment had before its first move, which identifies it in all URIs.
 ExportName get_original_name(ExportName name);
 
 // The shard that has an attachment, as far as the redirects have shown.

@@ -66,6 +66,20 @@ TEST_F(MoveRedirectTest, DeposedLeaderSendsNoRedirect) {
   EXPECT_NE(response.error().code, kVolumeMoved) << response.error().message;
 }
 
+TEST_F(MoveRedirectTest, UriFromAfterAMoveNamesTheNewShard) {
+  const nbd::Uri old_uri = attach_and_move({"vm"}).front();
+  const nbd::Uri new_uri = attach_volume("vm");
+  EXPECT_EQ(parse_export_name(new_uri.export_name).value().shard, ShardId(3));
+  nbd::Client& writer = connect(new_uri);
+  nbd::Client& reader = connect(old_uri);
+  ASSERT_TRUE(write_block(writer, 0, 'a'));
+  EXPECT_EQ(read_block(reader, 0), make_block('a'));
+  ASSERT_TRUE(run(move_to_shard({"vm"}, 1)));
+  get_process(NodeRole::kGateway).restart();
+  run_for(5s);
+  EXPECT_EQ(read_block(connect(new_uri), 0), make_block('a'));
+}
+
 Task<Status> connect_after_delay(Network& network, nbd::Uri uri, Duration delay) {
   co_await sleep_for(delay);
   CO_RETURN_IF_ERROR(co_await nbd::Client::connect(network, std::move(uri)));

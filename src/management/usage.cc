@@ -33,17 +33,16 @@ class UsageListing {
 
   // take_rows() filters the rows without a volume, because a move may have left them.
   void add_map(ShardId shard, const proto::MapUsage& map) {
+    if (map.is_narrowing()) {
+      narrowed_versions_.insert(from_proto(map.parent()));
+    }
     std::optional<uint64_t> previous_version;
     for (const proto::MapUsage::Row& row : map.rows()) {
       const bool is_first = !previous_version;
       const bool is_oldest = std::exchange(previous_version, row.version()) != row.version();
       Usage usage = make_usage(shard, map, row);
       const bool is_added = !is_selected_ || !usage.volume || is_selected_(usage.name);
-      if (row.is_narrowed()) {
-        narrowed_versions_.insert({shard, MapId(map.map()), Version(row.version())});
-      }
-      if (is_first && (is_qualified_identifier(map.pin_owner()) ||
-                       narrowed_versions_.contains(from_proto(map.parent())))) {
+      if (is_first && (is_qualified_identifier(map.pin_owner()) || map.is_narrowing())) {
         successors_.try_emplace(from_proto(map.parent()),
                                 is_added ? std::optional(rows_.size()) : std::nullopt);
       }

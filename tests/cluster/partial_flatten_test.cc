@@ -7,6 +7,7 @@
 #include "management/attachments.h"
 #include "management/changes.h"
 #include "management/flatten.h"
+#include "management/shard_moves.h"
 #include "management/snapshots.h"
 #include "management/usage.h"
 #include "management/volumes.h"
@@ -24,6 +25,7 @@ class PartialFlattenTest : public FaultFixture {
   // The ranges narrow when the volume stores 128 blocks.
   void SetUp() override {
     simulation::ClusterConfiguration configuration;
+    configuration.metadata.initial_shard_count = shard_count;
     configuration.metadata.shard.min_range_block_count = 64;
     configuration.metadata.raft.store.checkpoint_interval_bytes = 4 * kKiB;
     configuration.gateway.destage.max_entry_age = 5s;
@@ -110,6 +112,7 @@ class PartialFlattenTest : public FaultFixture {
     return run(management::get_volume_info(cluster->make_context(), kVolume)).value();
   }
 
+  uint32_t shard_count = 1;
   nbd::Client* client = nullptr;
   std::string head = std::string(kBlockCount, 0);
   std::map<std::string, std::string> snapshots;
@@ -169,6 +172,28 @@ TEST_F(PartialFlattenTest, UsageOfANarrowedVolumeListsNoDeletedSnapshot) {
   EXPECT_EQ(run(management::list_cluster_usage(cluster->make_context())).value().size(), 2);
   EXPECT_EQ(management::sum_usage(rows).exclusive_bytes + management::sum_usage(rows).shared_bytes,
             192 * kBlockSize);
+}
+
+class NarrowedMoveTest : public PartialFlattenTest {
+ protected:
+  NarrowedMoveTest() { shard_count = 2; }
+};
+
+TEST_F(NarrowedMoveTest, MovedVolumeIsBilledForItsBlocksFromBeforeTheNarrowing) {
+  write_blocks(0, 16, 'a');
+  create_snapshot("first");
+  write_blocks(16, 176, 'b');
+  wait_for_narrowing();
+  const ShardId destination(3 - get_volume_info().shard.value);
+  ASSERT_TRUE(run(
+      management::move_volumes_to_shard(cluster->make_context(), {kVolume}, destination, true)));
+  run_for(1min);
+
+  const auto volume = run(management::describe_volume(cluster->make_context(), kVolume)).value();
+  EXPECT_EQ(volume.usage.used_bytes, 176 * kBlockSize);
+  const auto rows = run(management::list_cluster_usage(cluster->make_context())).value();
+  ASSERT_EQ(rows.size(), 2);
+  EXPECT_EQ(rows.back().figures.used_bytes, 176 * kBlockSize);
 }
 
 TEST_F(PartialFlattenTest, CopiedBlocksAreBilledAfterAPartialFlattening) {

@@ -12,7 +12,7 @@ namespace {
 struct MeasuredMap {
   const MapState* state;
   std::vector<VersionUsage> versions = list_version_usage(*state);
-  bool is_narrowed = false;  // Whether only a narrowing retains the last of `versions`.
+  bool is_narrowing = false;  // See is_narrowed_from().
 };
 
 // Whether `child` is the only holder of the version in which a narrowing has left `parent`.
@@ -48,7 +48,7 @@ std::map<MapId, MeasuredMap> list_measured_maps(
     if (map.parent && map.pin_owner == VolumeId() && !added.versions.empty()) {
       if (MeasuredMap& parent = maps.at(map.parent->map); is_narrowed_from(map, parent)) {
         attribute_narrowed_blocks(parent.versions.back(), added.versions);
-        parent.is_narrowed = true;
+        added.is_narrowing = true;
       }
     }
   }
@@ -75,6 +75,7 @@ proto::MapUsage describe_map(const MeasuredMap& measured, const VolumeState* vol
   if (map.parent) {
     *result.mutable_parent() = to_proto(*map.parent);
     result.set_pin_owner(map.pin_owner.value);
+    result.set_is_narrowing(measured.is_narrowing);
   }
   std::map<Version, std::vector<proto::MapUsage::Row>> rows_by_version;
   const auto add_row = [&](Version version, uint64_t size_bytes) -> proto::MapUsage::Row& {
@@ -97,9 +98,7 @@ proto::MapUsage describe_map(const MeasuredMap& measured, const VolumeState* vol
   const std::vector<VersionUsage>& versions = measured.versions;
   for (const VersionUsage& usage : versions) {
     if (!rows_by_version.contains(usage.version)) {
-      proto::MapUsage::Row& row = add_row(usage.version, map.block_count * kBlockSize);
-      row.set_is_deleted(true);
-      row.set_is_narrowed(measured.is_narrowed && &usage == &versions.back());
+      add_row(usage.version, map.block_count * kBlockSize).set_is_deleted(true);
     }
     // The next version determines which blocks are exclusive.
     const bool is_successor_current = &usage == &versions.back() || std::next(&usage)->is_current;
@@ -167,9 +166,13 @@ proto::ListUsageResponse list_maps_without_volume(const ShardState& state,
   }
   proto::ListUsageResponse response;
   const auto add_map = [&](MapId id, const MapState& map) {
-    return volume_maps.contains(id) || !has_requested_parent(map, request)
-               ? 0
-               : (*response.add_maps() = describe_map({&map}, nullptr)).rows_size();
+    if (volume_maps.contains(id) || !has_requested_parent(map, request)) {
+      return 0;
+    }
+    MeasuredMap measured{&map};
+    measured.is_narrowing = map.parent && map.pin_owner == VolumeId() &&
+                            is_narrowed_from(map, {&state.maps.get(map.parent->map)});
+    return (*response.add_maps() = describe_map(measured, nullptr)).rows_size();
   };
   response.set_next_start_after(
       visit_page(state.maps, MapId(request.start_after()), page_size, add_map));

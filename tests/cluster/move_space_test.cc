@@ -26,10 +26,11 @@ class MoveSpaceTest : public FaultFixture {
     capacity_bytes = get_status().writable_bytes;
   }
 
-  // Creates `name` in kSource, with data of `percent` of the cluster's capacity.
-  nbd::Client& create_full_volume(const std::string& name, uint64_t percent) {
+  // Creates `name` in `shard`, with data of `percent` of the cluster's capacity.
+  nbd::Client& create_full_volume(const std::string& name, uint64_t percent,
+                                  ShardId shard = kSource) {
     EXPECT_TRUE(run(create_volumes(cluster->make_context(), {name}, capacity_bytes / kMiB * kMiB)));
-    EXPECT_TRUE(try_move(name, kSource));
+    EXPECT_TRUE(try_move(name, shard));
     nbd::Client& client = connect(attach_volume(name));
     write_data(client, percent, 'a');
     run_for(30s);
@@ -121,6 +122,14 @@ TEST_F(MoveSpaceTest, RemovalMovesTheVolumesAsTheirCopiesFit) {
   for (nbd::Client* const client : clients) {
     EXPECT_EQ(read_block(*client, 0), make_block('a'));
   }
+}
+
+TEST_F(MoveSpaceTest, RemovalIsRefusedWhileOtherReservationsBlockItsMoves) {
+  create_full_volume("moved", 20, kDestination);
+  create_full_volume("other", 20);
+  get_process(NodeRole::kWorker).crash();
+  ASSERT_TRUE(try_move("moved", kSource));
+  EXPECT_TRUE(has_error(try_removal(), ErrorCode::kNoSpace));
 }
 
 TEST_F(MoveSpaceTest, RemovalIsRefusedIfTheCopiesOfClonesDoNotFit) {

@@ -40,12 +40,13 @@ Task<ClusterMoveSpace> ClusterMoveSpace::load(ClusterClient& cluster,
   const auto responses = co_await wait_for_all(std::move(calls));
   ClusterMoveSpace space;
   for (size_t index = 0; index < shards.size(); ++index) {
+    const bool is_removed = std::ranges::count(request.removed_shards(), shards[index].value) != 0;
     if (responses[index]) {
       add_shard_space(*responses[index], space.sum_);
+      space.remaining_reserved_bytes_ += is_removed ? 0 : responses[index]->reserved_bytes();
     } else {
       space.silent_shards_.insert(shards[index]);
-      space.has_silent_removed_shard_ |=
-          std::ranges::count(request.removed_shards(), shards[index].value) != 0;
+      space.has_silent_removed_shard_ |= is_removed;
     }
   }
   NominalCapacityBuilder builder;
@@ -76,9 +77,10 @@ Status ClusterMoveSpace::check_move() const {
 }
 
 Status ClusterMoveSpace::check_removal() const {
-  return check_removal_fit(
-      std::max(kAdmissionFactor * (sum_.growth_bytes() + sum_.max_volume_bytes()),
-               sum_.pinned_copy_bytes()));
+  const uint64_t last_move_bytes =
+      sum_.max_volume_bytes() == 0 ? 0 : remaining_reserved_bytes_ + sum_.max_volume_bytes();
+  return check_removal_fit(std::max(kAdmissionFactor * (sum_.growth_bytes() + last_move_bytes),
+                                    sum_.pinned_copy_bytes()));
 }
 
 Status ClusterMoveSpace::check_removal_copies() const {
@@ -115,7 +117,7 @@ Status ClusterMoveSpace::check_fit(uint64_t required_bytes, std::string_view sub
   }
   return make_error(ErrorCode::kNoSpace,
                     "{} needs {} MiB for copies, which do not fit beside {} MiB of live data: add "
-                    "storage nodes, or delete data",
+                    "storage nodes, flatten moved volumes, or delete data",
                     subject, divide_round_up(required_bytes, kMiB), sum_.live_bytes() / kMiB);
 }
 

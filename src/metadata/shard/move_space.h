@@ -33,7 +33,8 @@ class ClusterMoveSpace {
   proto::MoveSpace sum_;
   std::set<ShardId> silent_shards_;
   bool has_silent_removed_shard_ = false;
-  uint64_t capacity_bytes_ = 0;  // Raw, as is the next.
+  uint64_t remaining_reserved_bytes_ = 0;  // In the shards that are not removed.
+  uint64_t capacity_bytes_ = 0;            // Raw, as is the next.
   uint64_t live_limit_ = 0;
 };
 

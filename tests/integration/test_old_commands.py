@@ -1,4 +1,4 @@
-"""Commands of release 0.3.0 on a cluster with format version 4."""
+"""Commands of release 0.3.0 on a cluster with the newest format version."""
 
 import pytest
 

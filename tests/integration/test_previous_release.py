@@ -1,4 +1,4 @@
-"""Runs release 0.3.0 on the same disks as this release."""
+"""Runs releases 0.3.0 and 0.4.0 on the same disks as this release."""
 
 import hashlib
 import shutil
@@ -15,9 +15,9 @@ from test_stored_state import NEWEST_FORMAT_VERSION, read_superblock_versions
 pytestmark = pytest.mark.previous_release
 
 
-@pytest.fixture
-def old(scratch_directory):
-    with run_release("0.3.0", scratch_directory) as cluster:
+@pytest.fixture(params=["0.3.0", "0.4.0"])
+def old(scratch_directory, request):
+    with run_release(request.param, scratch_directory) as cluster:
         yield cluster
     assert not any("formatting" in log for log in cluster.read_logs().values())
 

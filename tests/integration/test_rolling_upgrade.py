@@ -1,4 +1,4 @@
-"""The upgrade from release 0.3.0, one node at a time under load."""
+"""The upgrade from releases 0.3.0 and 0.4.0, one node at a time under load."""
 
 import signal
 
@@ -12,6 +12,7 @@ from test_hypervisor_settings import attach_through_relay
 from test_stored_state import NEWEST_FORMAT_VERSION
 
 pytestmark = pytest.mark.previous_release
+RELEASES = pytest.mark.parametrize(("release", "format_version"), [("0.3.0", 3), ("0.4.0", 4)])
 
 
 def restart_node(cluster, name):
@@ -37,9 +38,11 @@ def exercise_clone(cluster, name, contents):
     return expected
 
 
+@RELEASES
 @pytest.mark.parametrize("is_reversed", [False, True])
-def test_guests_and_commands_work_in_every_mix_of_releases(scratch_directory, is_reversed):
-    with run_release("0.3.0", scratch_directory) as old:
+def test_guests_and_commands_work_in_every_mix_of_releases(scratch_directory, release,
+                                                           format_version, is_reversed):
+    with run_release(release, scratch_directory) as old:
         new = Cluster(old.directory)
         old.run("volume", "create", "vm", "--size", "2M")
         guest = ModelClient(attach_through_relay(old, "vm"))
@@ -52,7 +55,7 @@ def test_guests_and_commands_work_in_every_mix_of_releases(scratch_directory, is
             for index, name in enumerate(reversed(names) if is_reversed else names):
                 restart_node(new, name)
                 expected[name] = exercise_clone((old, new)[index % 2], name, base_contents)
-            assert new.get_status()["format_version"] == 3
+            assert new.get_status()["format_version"] == format_version
             for cluster in (old, new):  # Each release replays what the other has logged.
                 for name in old.get_node_names("metadata"):
                     restart_node(cluster, name)
@@ -69,8 +72,10 @@ def test_guests_and_commands_work_in_every_mix_of_releases(scratch_directory, is
         new.wait_until_consistent()
 
 
-def test_forced_quorum_works_in_the_middle_of_the_upgrade(scratch_directory):
-    with run_release("0.3.0", scratch_directory) as old:
+@RELEASES
+def test_forced_quorum_works_in_the_middle_of_the_upgrade(scratch_directory, release,
+                                                          format_version):
+    with run_release(release, scratch_directory) as old:
         new = Cluster(old.directory)
         names = old.get_node_names("storage")
         old.kill_nodes(*names)
@@ -82,7 +87,7 @@ def test_forced_quorum_works_in_the_middle_of_the_upgrade(scratch_directory):
         new.run("metadata", "force-quorum", "--yes", "--timeout", 90)
 
         new.run("node", "wait", *names)
-        assert new.get_status()["format_version"] == 3
+        assert new.get_status()["format_version"] == format_version
         volume.reconnect(new.attach("vm"))
         volume.fill()
         volume.verify()

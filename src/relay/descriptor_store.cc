@@ -142,7 +142,7 @@ Status run_descriptor_store(const Relay& relay) {
 }
 
 std::vector<FileDescriptor> DescriptorStoreClient::recover_descriptors() {
-  return connect_to_store().value_or(std::vector<FileDescriptor>());
+  return connect_to_store(/*timeout=*/{}).value_or(std::vector<FileDescriptor>());
 }
 
 void DescriptorStoreClient::store_descriptors(std::vector<int> descriptors) {
@@ -160,9 +160,9 @@ Task<> DescriptorStoreClient::start_store() {
   }
 }
 
-Result<std::vector<FileDescriptor>> DescriptorStoreClient::connect_to_store() {
+Result<std::vector<FileDescriptor>> DescriptorStoreClient::connect_to_store(Duration timeout) {
   ASSIGN_OR_RETURN(FileDescriptor connection,
-                   connect_unix_socket(relay_.get_descriptor_store_path(), kStoreTimeout));
+                   connect_unix_socket(relay_.get_descriptor_store_path(), timeout));
   ASSIGN_OR_RETURN(DescriptorList list, receive_descriptors(connection));
   accepts_parts_ = list.accepts_parts;
   connection_ = std::make_shared<FileDescriptor>(std::move(connection));
@@ -178,7 +178,7 @@ Task<Status> DescriptorStoreClient::spawn_store() {
                       ProcessHandle::spawn({"/proc/self/exe", "relay", "hold", relay_.name},
                                            relay_.get_log_path()));
   store_pid_ = process.get_pid();
-  while (!connect_to_store()) {
+  while (!connect_to_store(kStoreTimeout)) {
     if (process.wait_for_exit({})) {
       co_return make_error(ErrorCode::kUnavailable, "process {} has exited", store_pid_);
     }
@@ -190,7 +190,7 @@ Task<Status> DescriptorStoreClient::spawn_store() {
 Task<> DescriptorStoreClient::supervise_store() {
   while (true) {
     Status status;
-    if (!connection_ && !connect_to_store()) {
+    if (!connection_ && !connect_to_store(kStoreTimeout)) {
       status = co_await spawn_store();
     }
     attempt_finished_.notify_all();

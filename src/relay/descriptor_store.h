@@ -20,7 +20,8 @@ class DescriptorStoreClient {
  public:
   DescriptorStoreClient(const Relay& relay, uring::Ring& ring) : relay_(relay), ring_(ring) {}
 
-  // Returns the descriptors that the previous relay has stored. Call it first.
+  // Returns the descriptors that the previous relay has stored. Call it first. It waits for a
+  // paused store without a timeout, because nothing else can serve or close those connections.
   std::vector<FileDescriptor> recover_descriptors();
 
   // Replaces the stored descriptors with `descriptors`, which must stay open until the next call.
@@ -31,7 +32,7 @@ class DescriptorStoreClient {
   Task<> start_store();
 
  private:
-  Result<std::vector<FileDescriptor>> connect_to_store();
+  Result<std::vector<FileDescriptor>> connect_to_store(Duration timeout);
   Task<Status> spawn_store();
   Task<> supervise_store();
 

@@ -17,7 +17,7 @@ Result<std::string> run_program(const std::vector<std::string>& arguments);
 // Fails with kInvalidArgument if `path` is too long for a Unix socket.
 Status validate_socket_path(const std::filesystem::path& path);
 
-// Each read and write of the result fails after `timeout`.
+// Each read and write of the result fails after `timeout`, unless that is 0.
 Result<FileDescriptor> connect_unix_socket(const std::filesystem::path& path, Duration timeout);
 
 // Fails with kNotFound.

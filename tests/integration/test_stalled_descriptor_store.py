@@ -6,13 +6,12 @@ import socket
 import pytest
 
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.relay import (attach_for_qemu, begin_write, find_store_pid, get_relay, has_output,
                            kill_process, pause_process, read_output, run_guest, write_pattern)
 from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
-# The relay waits 10 s for the store, up to three times, and then uses another.
+# Longer than three of the timeouts after which a running relay replaces its store.
 MAX_PAUSE_SECONDS = 45
 WRITE_TIMEOUT_SECONDS = 10
 
@@ -24,9 +23,8 @@ def wait_for_greeting(relay):
         select.select([connection], [], [], MAX_PAUSE_SECONDS)
 
 
-@pytest.mark.parametrize("is_store_replaced", [False, pytest.param(True, marks=expect_failure(
-    "the replaced store keeps the guest's socket open, and no relay reads it"))])
-def test_guest_continues_after_a_restart_beside_a_paused_store(start_cluster, is_store_replaced):
+@pytest.mark.parametrize("is_pause_long", [False, True])
+def test_guest_continues_after_a_restart_beside_a_paused_store(start_cluster, is_pause_long):
     cluster = start_cluster(**SMALL_CLUSTER)
     cluster.run("volume", "create", "vm", "--size", MIB)
     with run_guest(attach_for_qemu(cluster)) as guest:
@@ -35,13 +33,13 @@ def test_guest_continues_after_a_restart_beside_a_paused_store(start_cluster, is
         store_pid = wait_until(lambda: find_store_pid(relay), "the store listens")
         with pause_process(store_pid):
             cluster.run("relay", "restart")
-            if is_store_replaced:
+            if is_pause_long:
                 wait_for_greeting(relay)
 
         begin_write(guest, 2)
 
-        if not has_output(guest, WRITE_TIMEOUT_SECONDS if is_store_replaced else TIMEOUT_SECONDS):
+        if not has_output(guest, WRITE_TIMEOUT_SECONDS if is_pause_long else TIMEOUT_SECONDS):
             kill_process(store_pid)  # It would outlive the test.
             assert "wrote" in read_output(guest)
-            check_promise(False, "the write waited until the previous store was killed")
+            pytest.fail("the write waited until the previous store was killed")
         assert "wrote" in read_output(guest)

@@ -151,14 +151,16 @@ Status HypervisorSettings::start_relays_and_print(const std::vector<HypervisorDi
   std::vector<std::string> settings;
   for (const HypervisorDisk& disk : disks) {
     ASSIGN_OR_RETURN(const nbd::Uri uri, nbd::parse_uri(disk.uri));
-    ASSIGN_OR_RETURN(const auto relay, relay::Relay::from_uri(uri, disk.is_read_only));
+    // No host has settings of an earlier release for the first client of an attachment.
+    ASSIGN_OR_RETURN(const ExportName name, parse_export_name(uri.export_name));
+    const bool may_have_older_settings =
+        !disk.is_new_client || get_client_number(name.client) != ClientId();
+    ASSIGN_OR_RETURN(const auto relay,
+                     relay::Relay::select_for_uri(uri, disk.is_read_only, may_have_older_settings));
     ASSIGN_OR_RETURN(auto endpoint,
                      add_uri_to_relay(relay, disk.uri, authority_certificate, socket_owner_));
-    // No host has earlier settings for a new attachment. Those with its path are another cluster's.
-    ASSIGN_OR_RETURN(const ExportName export_name, parse_export_name(uri.export_name));
-    if (!disk.is_new_client || get_client_number(export_name.client) != ClientId()) {
-      RETURN_IF_ERROR(link_older_socket_path(relay, uri, disk.is_read_only));
-    }
+    ASSIGN_OR_RETURN(const auto named_relay, relay::Relay::from_uri(uri, disk.is_read_only));
+    ASSIGN_OR_RETURN(endpoint.socket_path, link_relay_socket(relay, named_relay));
     if (!disk.failover_addresses.empty()) {
       relay.store_known_gateways(disk.failover_addresses);
     }

@@ -78,6 +78,25 @@ Result<uid_t> select_socket_owner(const Relay& relay, uid_t current_owner, uid_t
                     current_owner, relay.name);
 }
 
+Status replace_socket_link(const Relay& relay, const std::filesystem::path& path) {
+  unlink(path.c_str());
+  if (symlink(relay.get_socket_path().filename().c_str(), path.c_str()) != 0) {
+    return make_file_error("create the link", path);
+  }
+  return sync_parent_directory(path);
+}
+
+// A relay of release 0.4.0 removes only one of its links. The others must not lead to a later relay
+// of that name, or occupy the socket path of another one.
+void remove_stale_links(const Relay& new_relay) {
+  for (const std::filesystem::path& link : new_relay.list_socket_links()) {
+    unlink(link.c_str());
+  }
+  if (std::error_code error; std::filesystem::is_symlink(new_relay.get_socket_path(), error)) {
+    unlink(new_relay.get_socket_path().c_str());
+  }
+}
+
 }  // namespace
 
 Result<nbd::ExportInfo> query_export(const std::string& uri,
@@ -112,25 +131,17 @@ Result<std::string> link_volume_socket(const Relay& relay, const std::string& se
         "a guest of the volume's previous relay {} is running: stop it, and attach again",
         previous.name);
   }
-  unlink(path.c_str());
-  if (symlink(relay.get_socket_path().filename().c_str(), path.c_str()) != 0) {
-    return make_file_error("create the link", path);
-  }
-  RETURN_IF_ERROR(sync_parent_directory(path));
+  RETURN_IF_ERROR(replace_socket_link(relay, path));
   return path;
 }
 
-Status link_older_socket_path(const Relay& relay, const nbd::Uri& uri, bool is_read_only) {
-  ASSIGN_OR_RETURN(const Relay older_relay, Relay::from_uri_address(uri, is_read_only));
-  if (is_present(older_relay.get_config_path()) ||
-      is_present(older_relay.get_removed_config_path())) {
-    return {};
+Result<std::string> link_relay_socket(const Relay& relay, const Relay& named_relay) {
+  std::string path = named_relay.get_socket_path();
+  if (std::error_code error;
+      relay.name != named_relay.name && !std::filesystem::is_symlink(path, error)) {
+    RETURN_IF_ERROR(replace_socket_link(relay, path));
   }
-  const std::filesystem::path path = older_relay.get_socket_path();
-  if (symlink(relay.get_socket_path().filename().c_str(), path.c_str()) != 0) {
-    return errno == EEXIST ? Status() : make_file_error("create the link", path);
-  }
-  return sync_parent_directory(path);
+  return path;
 }
 
 Result<RelayEndpoint> add_uri_to_relay(const Relay& relay, const std::string& uri,
@@ -146,6 +157,8 @@ Result<RelayEndpoint> add_uri_to_relay(const Relay& relay, const std::string& ur
   RelayConfig config;
   if (is_present(relay.get_config_path())) {
     ASSIGN_OR_RETURN(config, relay.load_config());
+  } else {
+    remove_stale_links(relay);
   }
   const size_t index = std::ranges::find(config.uris, uri) - config.uris.begin();
   if (index == config.uris.size()) {

@@ -29,9 +29,8 @@ Result<RelayEndpoint> add_uri_to_relay(const Relay& relay, const std::string& ur
 Result<std::string> link_volume_socket(const Relay& relay, const std::string& serial,
                                        bool is_read_only);
 
-// Makes the socket path that releases up to 0.4.0 print for `uri` a symbolic link to the socket of
-// `relay`, unless this host uses that name. A domain with that path can then migrate to this host.
-Status link_older_socket_path(const Relay& relay, const nbd::Uri& uri, bool is_read_only);
+// Returns the socket path of `named_relay`, which it makes a symbolic link if that is not `relay`.
+Result<std::string> link_relay_socket(const Relay& relay, const Relay& named_relay);
 
 // Starts those that are not running, and returns when they listen. After a failure, it still starts
 // the others. With the package's units, systemd runs the processes.

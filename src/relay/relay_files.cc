@@ -101,15 +101,6 @@ Result<nbd::Uri> RelayConfig::find_uri(const std::string& export_name) const {
 
 Result<Relay> Relay::from_uri(const nbd::Uri& uri, bool is_read_only) {
   ASSIGN_OR_RETURN(const ExportName name, parse_export_name(uri.export_name));
-  ASSIGN_OR_RETURN(Relay older_relay, from_uri_address(uri, is_read_only));
-  for (const auto& path : {older_relay.get_config_path(), older_relay.get_removed_config_path()}) {
-    if (is_present(path)) {
-      ASSIGN_OR_RETURN(const std::string secret, read_attachment_secret(path));
-      if (secret == name.secret) {
-        return older_relay;
-      }
-    }
-  }
   return Relay{format_relay_name(compute_secure_digest(name.secret + format_address(uri.address)),
                                  name, is_read_only)};
 }
@@ -118,6 +109,22 @@ Result<Relay> Relay::from_uri_address(const nbd::Uri& uri, bool is_read_only) {
   ASSIGN_OR_RETURN(const ExportName name, parse_export_name(uri.export_name));
   return Relay{format_relay_name(compute_checksum(to_bytes(format_address(uri.address))), name,
                                  is_read_only)};
+}
+
+Result<Relay> Relay::select_for_uri(const nbd::Uri& uri, bool is_read_only,
+                                    bool may_have_older_settings) {
+  ASSIGN_OR_RETURN(const ExportName name, parse_export_name(uri.export_name));
+  ASSIGN_OR_RETURN(const Relay relay, from_uri(uri, is_read_only));
+  ASSIGN_OR_RETURN(const Relay older_relay, from_uri_address(uri, is_read_only));
+  for (const Relay& candidate : {relay, older_relay}) {
+    for (const auto& path : {candidate.get_config_path(), candidate.get_removed_config_path()}) {
+      if (is_present(path)) {
+        ASSIGN_OR_RETURN(const std::string secret, read_attachment_secret(path));
+        return secret == name.secret ? candidate : relay;
+      }
+    }
+  }
+  return may_have_older_settings ? older_relay : relay;
 }
 
 std::vector<Relay> Relay::list_all(const char* extension) {

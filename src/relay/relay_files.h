@@ -41,12 +41,17 @@ struct RelayConfig {
 struct Relay {
   // The name is the same on every host, as the live migration of a libvirt domain requires. The
   // read-only URIs of an attachment have their own relay, because a domain gets a relay's last URI.
-  // The name depends on the attachment's secret, unless this host has a relay for that secret with
-  // the name of from_uri_address().
+  // The name depends on the attachment's secret, so it is no other cluster's.
   static Result<Relay> from_uri(const nbd::Uri& uri, bool is_read_only);
 
   // The name in releases up to 0.4.0. Clusters that use one address in turn have the same names.
   static Result<Relay> from_uri_address(const nbd::Uri& uri, bool is_read_only);
+
+  // Returns the one of those two that serves `uri` on this host, or will. A new relay gets the
+  // older name if `may_have_older_settings`, so that a domain with its path can migrate to this
+  // host.
+  static Result<Relay> select_for_uri(const nbd::Uri& uri, bool is_read_only,
+                                      bool may_have_older_settings);
 
   // Returns the relays that have a file with `extension`, running or not, sorted by name.
   static std::vector<Relay> list_all(const char* extension = kConfigExtension);

@@ -14,9 +14,10 @@ export_name=1-2-00000000000000000000000000000000
 qemu-nbd --fork --persistent --shared=0 --socket=/run/gateway --export-name=$export_name \\
   --image-opts driver=null-co,size=1M
 echo "nbd+unix:///$export_name?socket=/run/gateway" | caldera relay add --format qemu >/dev/null
-socket=(/var/lib/caldera-relay/*.sock)
-name=${socket##*/}
-unit=caldera-relay@${name%.sock}
+config=(/var/lib/caldera-relay/*.json)
+socket=${config%.json}.sock
+name=${config##*/}
+unit=caldera-relay@${name%.json}
 coproc guest { qemu-io -f raw "nbd+unix:///1?socket=$socket" 2>&1; }
 run_write() {
   echo "write 0 4k" >&"${guest[1]}"

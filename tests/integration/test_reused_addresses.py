@@ -1,6 +1,6 @@
 """A disk's settings reach only its volume, whoever uses the addresses of its gateways later."""
 
-import shlex
+import re
 import socket
 import socketserver
 import struct
@@ -14,7 +14,7 @@ from harness.client import Client
 from harness.cluster import MIB, Cluster
 from harness.gateway_group import NBD_PORT
 from harness.relay import get_relay, restart_relay
-from harness.releases import RELEASE_DIRECTORY
+from harness.releases import run_release
 from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import wait_until
 from test_default_failover import check_guest_is_served_by, start_guest
@@ -29,10 +29,15 @@ def move_gateway(cluster: Cluster, host: str) -> None:
 
 
 @pytest.mark.parametrize("is_relay_removed", [False, True])
-def test_old_settings_reach_no_volume_of_a_new_cluster(start_cluster, is_relay_removed):
+@pytest.mark.parametrize("earlier_client_count", [0, 1])
+def test_old_settings_reach_no_volume_of_a_new_cluster(start_cluster, is_relay_removed,
+                                                       earlier_client_count):
     old_cluster, new_cluster = start_cluster(**SMALL_CLUSTER), start_cluster(**SMALL_CLUSTER)
     for cluster in (old_cluster, new_cluster):
         cluster.run("volume", "create", "vm", "--size", MIB)
+        for _ in range(earlier_client_count):
+            cluster.attach("vm")
+    qemu_arguments = old_cluster.attach("vm", "--format=qemu")
     element = old_cluster.attach("vm", "--format=libvirt")
     old_relay = get_relay(old_cluster)
     old_cluster.kill_nodes("gateway-0")
@@ -42,28 +47,30 @@ def test_old_settings_reach_no_volume_of_a_new_cluster(start_cluster, is_relay_r
 
     new_element = new_cluster.attach("vm", "--format=libvirt")
 
-    for path in (find_socket_path(element), old_relay["socket"]):
+    for path in (find_socket_path(element), re.findall("server.path=([^,]+)", qemu_arguments)[0]):
         with pytest.raises(nbd.Error):
             nbd.NBD().connect_unix(path)
     assert "wrote" in write_through_element(new_element)
 
 
 @pytest.mark.previous_release
-def test_socket_path_of_release_0_4_0_stays_valid(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER)
-    old_client = Cluster(cluster.directory, RELEASE_DIRECTORY / "0.4.0/caldera")
-    if not old_client.binary.exists():
-        pytest.skip(f"{old_client.binary} does not exist")
-    cluster.run("volume", "create", "vm", "--size", MIB)
-    old_client.attach("vm", "--format=qemu")
-    old_relay = get_relay(cluster)
+def test_socket_path_of_release_0_4_0_stays_valid(scratch_directory):
+    with run_release("0.4.0", scratch_directory, **SMALL_CLUSTER) as old_cluster:
+        cluster = Cluster(old_cluster.directory)
+        old_cluster.run("volume", "create", "vm", "--size", MIB)
+        old_cluster.attach("vm", "--format=qemu")
+        old_relay = get_relay(cluster)
 
-    assert old_relay["socket"] in shlex.split(cluster.attach("vm", "--format=qemu"))[1]
+        assert "wrote" in write_through_element(cluster.attach("vm", "--format=libvirt"))
+        assert get_relay(cluster) == old_relay
 
-    cluster.run("relay", "remove", old_relay["name"])  # The host is now like any destination.
-    cluster.attach("vm", "--format=libvirt")
-    Client(f"nbd+unix:///?socket={old_relay['socket']}").write(0, b"data")
-    cluster.run("relay", "remove", get_relay(cluster)["name"], "--force")
+        cluster.run("relay", "remove", old_relay["name"])  # The host is now like any destination.
+        cluster.attach("vm", "--format=libvirt")
+        guest = Client(f"nbd+unix:///?socket={old_relay['socket']}")
+        guest.write(0, b"data")
+        guest.disconnect()
+
+        assert "wrote" in write_through_element(old_cluster.attach("vm", "--format=libvirt"))
 
 
 class ForeignServer(socketserver.ThreadingTCPServer):

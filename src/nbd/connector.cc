@@ -67,6 +67,12 @@ Task<Result<Connector::Connection>> Connector::connect(Instant deadline) {
                         deadline);
 }
 
+Task<Result<ExportInfo>> Connector::query_export(Instant deadline) {
+  export_option_ = Option::kInfo;
+  CO_ASSIGN_OR_RETURN(const Connection connection, co_await connect(deadline));
+  co_return connection.client->get_info();
+}
+
 Task<Result<Connector::Connection>> Connector::connect_to_other_gateway(
     const Connection& connection, size_t round) {
   const Route& route = connection.get_route().value();
@@ -181,7 +187,9 @@ Task<> Connector::repeat_attempts(std::string address, Race& race) {
     const bool is_new_error = is_uri_address
                                   ? std::exchange(last_error_, error.message) != error.message
                                   : attempt_count == 1;
-    if (is_new_error && error.code == ErrorCode::kPermissionDenied) {
+    // A query returns the error at its deadline instead.
+    if (is_new_error && error.code == ErrorCode::kPermissionDenied &&
+        export_option_ == Option::kGo) {
       log_warning("NBD server not verified", {{"server", address}, {"error", error}});
     }
     address_index_ += is_uri_address ? 1 : 0;
@@ -213,6 +221,7 @@ Task<Result<Connector::Connection>> Connector::open_export(std::unique_ptr<Strea
   }
   auto client = co_await run_handshake_step(
       Client::open_export(std::move(stream), {.export_name = uri_.export_name,
+                                              .pending_option = export_option_,
                                               .is_liveness_requested = true,
                                               .is_route_requested = gateways_.has_value(),
                                               .is_serial_requested = gateways_.has_value()}),

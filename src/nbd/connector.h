@@ -47,6 +47,9 @@ class Connector {
   // kUnavailable after `deadline`.
   Task<Result<Connection>> connect(Instant deadline);
 
+  // Like connect(), but no gateway enters the transmission phase. Call nothing else afterwards.
+  Task<Result<ExportInfo>> query_export(Instant deadline);
+
   // Like connect() without a deadline, but prefers the gateways that `connection` does not use.
   // Each `round` starts at another one.
   Task<Result<Connection>> connect_to_other_gateway(const Connection& connection, size_t round);
@@ -85,6 +88,7 @@ class Connector {
   std::string uri_address_ = format_address(uri_.address);
   TlsStarter start_tls_;
   bool selects_allocation_context_;
+  Option export_option_ = Option::kGo;
   std::optional<KnownGateways> gateways_;
   std::string holder_;        // Empty until a Route has been learned.
   size_t address_index_ = 0;  // Advances when a server is silent, or fails a handshake.

@@ -11,6 +11,7 @@
 #include <sstream>
 #include <thread>
 
+#include "base/log.h"
 #include "base/scope_exit.h"
 #include "nbd/wire.h"
 #include "os/files.h"
@@ -163,11 +164,10 @@ Result<KernelDevice> KernelDevice::create(std::string backend, const FileDescrip
     std::ignore = Request(NBD_CMD_DISCONNECT).add_number(NBD_ATTR_INDEX, index).send_message("");
     return make_error(ErrorCode::kUnsupported, "a mapped device needs Linux 5.14, and /sys");
   }
-  Status status = limit_request_size(index);
-  if (status) {
-    status = device.set_size(size_bytes);
+  if (const Status status = limit_request_size(index); !status) {  // /sys may be read-only.
+    log_warning("request size not limited", {{"error", status.error()}});
   }
-  if (!status) {
+  if (const Status status = device.set_size(size_bytes); !status) {
     std::ignore = device.disconnect();
     return std::unexpected(status.error());
   }

@@ -6,11 +6,12 @@
 #include <thread>
 
 #include "nbd/client_negotiation.h"
-#include "nbd/refusal.h"
+#include "nbd/connector.h"
 #include "os/files.h"
 #include "protocol/client_tag.h"
 #include "relay/json.h"
 #include "relay/relay_control.h"
+#include "rpc/tls_network.h"
 #include "runtime/uring/event_loop.h"
 #include "runtime/uring/socket_stream.h"
 
@@ -20,7 +21,7 @@ namespace {
 constexpr const char* kLinkDirectory = "/dev/caldera";
 constexpr std::string_view kBackendPrefix = "caldera:";  // Also in the package's udev rule.
 constexpr Duration kSizePollInterval = 20ms;
-constexpr Duration kQueryRetryDelay = 200ms;
+constexpr Duration kMinAuthorityCheckTimeout = 3s;
 
 struct RelayConnection {
   FileDescriptor socket;
@@ -96,6 +97,9 @@ Status store_record(const MappedDevice& device) {
 
 Result<RelayEndpoint> ensure_relay(const Relay& relay, const MappedDevice& device) {
   ASSIGN_OR_RETURN(const FileDescriptor lock, lock_relay_directory());
+  if (!device.failover_addresses.empty()) {
+    relay.store_known_gateways(device.failover_addresses);
+  }
   return add_uri_to_relay(relay, device.uri, device.authority_certificate, /*socket_owner=*/{});
 }
 
@@ -193,18 +197,41 @@ std::optional<KernelDevice> MappedDevice::find_kernel_device() const {
 
 Result<nbd::ExportInfo> MappedDevice::query_gateway(Duration timeout) const {
   ASSIGN_OR_RETURN(const Relay relay, get_relay(*this));
-  for (const auto deadline = std::chrono::steady_clock::now() + timeout;;) {
-    Result<nbd::ExportInfo> info = query_export(uri, authority_certificate, timeout);
-    if (info) {
-      return info;
+  ASSIGN_OR_RETURN(const nbd::Uri parsed_uri, nbd::parse_uri(uri));
+  TlsStarter start_tls;
+  if (parsed_uri.uses_tls) {
+    ASSIGN_OR_RETURN(start_tls, rpc::create_client_tls_starter(authority_certificate));
+  }
+  ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
+  nbd::Connector connector(loop->get_network(), parsed_uri, std::move(start_tls),
+                           /*selects_allocation_context=*/false,
+                           nbd::KnownGateways{.addresses = relay.load_known_gateways(),
+                                              .cluster_tag = relay.load_cluster_tag()});
+  const Instant deadline = get_time() + timeout;
+  // The margin lets the connector report its last error.
+  const auto info = loop->run(run_until_deadline(connector.query_export(deadline), deadline + 1s));
+  if (!info) {
+    return make_error(ErrorCode::kUnavailable, "no gateway has answered in {} s", timeout / 1s);
+  }
+  return *info;
+}
+
+// A query with the wrong authority lasts until its timeout, so both get short ones first.
+Status MappedDevice::select_authority(const std::string& previous_certificate, Duration timeout) {
+  const std::string requested_certificate = authority_certificate;
+  for (Duration check_timeout = kMinAuthorityCheckTimeout;; check_timeout *= 2) {
+    Result<nbd::ExportInfo> info;
+    for (const std::string& certificate : {requested_certificate, previous_certificate}) {
+      authority_certificate = certificate;
+      info = query_gateway(check_timeout);
+      if (info || has_error(info, ErrorCode::kPermissionDenied)) {
+        return {};
+      }
     }
-    if (nbd::is_revocation(info.error(), relay.load_cluster_tag())) {
-      return make_error(ErrorCode::kPermissionDenied, "{}", info.error());
+    timeout -= 2 * check_timeout;
+    if (!has_error(info, ErrorCode::kUnavailable) || timeout <= Duration()) {
+      return std::unexpected(info.error());
     }
-    if (std::chrono::steady_clock::now() >= deadline) {
-      return make_error(ErrorCode::kUnavailable, "cannot query the gateway: {}", info.error());
-    }
-    std::this_thread::sleep_for(kQueryRetryDelay);
   }
 }
 

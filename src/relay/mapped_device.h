@@ -27,8 +27,13 @@ struct MappedDevice {
 
   std::optional<KernelDevice> find_kernel_device() const;
 
-  // Asks the gateway. Fails with kPermissionDenied if `uri` is revoked, and with kUnavailable.
+  // Asks the gateways that its relay knows. Fails with kPermissionDenied if `uri` is revoked, and
+  // with kUnavailable.
   Result<nbd::ExportInfo> query_gateway(Duration timeout) const;
+
+  // Keeps `authority_certificate` if it verifies a gateway, and otherwise replaces it with
+  // `previous_certificate` if that does. Fails with kUnavailable if neither does.
+  Status select_authority(const std::string& previous_certificate, Duration timeout);
 
   // Stores the record, and starts the relay. Creates the device unless it exists, and returns once
   // it has its link and the volume's current size.
@@ -44,6 +49,7 @@ struct MappedDevice {
   std::string uri;
   std::string authority_certificate;
   std::string export_name;  // On the relay's socket. Each KernelDevice gets another.
+  std::vector<std::string> failover_addresses;  // For a new relay. The record lacks them.
 };
 
 // Returns the device that is, or was last, connected to `relay` with `export_name`.

@@ -170,6 +170,7 @@ Status run_map(const GlobalOptions& options, const Arguments& arguments) {
   ASSIGN_OR_RETURN(const auto attachment,
                    attach_volume_from_this_host(options, arguments.name, arguments.attach));
   device.uri = attachment.uri;
+  device.failover_addresses = attachment.failover_addresses;
   const Status status = ensure_and_print_device(options, device);
   if (!status && device.remove_device(/*is_forced=*/true) &&
       run_operation(options, management::revoke_volume_client, arguments.name,
@@ -209,6 +210,11 @@ Status run_add(const GlobalOptions& options, const Arguments& arguments) {
                         device.get_path().string(), device.name);
     }
     device.export_name = previous->export_name;
+    // OpenStack repeats the command with the authority that it stored at the attach.
+    if (device.authority_certificate != previous->authority_certificate) {
+      RETURN_IF_ERROR(
+          device.select_authority(previous->authority_certificate, options.get_timeout(60s)));
+    }
   }
   const Status status = ensure_and_print_device(options, device);
   if (!status && !device.find_kernel_device()) {

@@ -154,11 +154,15 @@ class BackupRunner {
     if (job.keep_count() != 0) {
       options.keep_count = job.keep_count();
     }
-    CO_ASSIGN_OR_RETURN(const backup::CreatedBackup created,
-                        co_await backup::create_backup(open->repository, *source, options));
-    if (!created.cleanup) {
+    const auto created = co_await backup::create_backup(open->repository, *source, options);
+    if (has_error(created, ErrorCode::kAlreadyExists)) {
+      // Recovered metadata has repeated a run. The backup of its first execution stands for it.
+      log_warning("backup skipped", {{"volume", job.volume()}, {"error", created.error()}});
+    } else if (!created) {
+      co_return std::unexpected(created.error());
+    } else if (!created->cleanup) {
       log_warning("expired backup objects remain",
-                  {{"volume", job.volume()}, {"error", created.cleanup.error()}});
+                  {{"volume", job.volume()}, {"error", created->cleanup.error()}});
     }
     proto::RecordBackupRequest record;
     record.set_volume(job.volume());

@@ -6,6 +6,9 @@
 #include "management/snapshots.h"
 #include "management/status.h"
 #include "management/volumes.h"
+#include "protocol/backup_job_methods.h"
+#include "protocol/volume_methods.h"
+#include "simulation/message_interceptor.h"
 #include "unit/backup/repository_fixture.h"
 
 namespace caldera {
@@ -53,13 +56,14 @@ class ScheduledBackupTest : public GatewayFixture {
     simulation::ClusterConfiguration configuration{.worker_count = 2};
     configuration.metadata.initial_shard_count = 2;
     if (has_access) {
-      configuration.worker.backup = {[store = store](const S3Address&) { return store; },
-                                     [] {
-                                       auto executor = std::make_unique<backup::DelayingExecutor>();
-                                       executor->draw_delay = [] { return 100ms; };
-                                       return executor;
-                                     },
-                                     {1}};
+      configuration.worker.backup = {
+          [this](const S3Address& address) { return open_store(address); },
+          [this] {
+            auto executor = std::make_unique<backup::DelayingExecutor>();
+            executor->draw_delay = [delay = request_delay] { return delay; };
+            return executor;
+          },
+          {1}};
     }
     start_cluster(std::move(configuration));
     ASSERT_TRUE(run(management::set_schedule(cluster->make_context(),
@@ -77,6 +81,13 @@ class ScheduledBackupTest : public GatewayFixture {
 
   std::vector<std::string> get_warnings() {
     return run(management::get_status(cluster->make_context())).warnings;
+  }
+
+  std::vector<std::string> create_volumes(size_t count) {
+    std::vector<std::string> names(count);
+    std::ranges::generate(names, [index = 0]() mutable { return fmt::format("vm-{}", index++); });
+    EXPECT_TRUE(run(management::create_volumes(cluster->make_context(), names, kMiB)));
+    return names;
   }
 
   size_t count_snapshots() {
@@ -123,6 +134,9 @@ class ScheduledBackupTest : public GatewayFixture {
   }
 
   std::shared_ptr<backup::MemoryStore> store = std::make_shared<backup::MemoryStore>();
+  std::function<std::shared_ptr<backup::ObjectStore>(const S3Address&)> open_store =
+      [this](const S3Address&) { return store; };
+  Duration request_delay = 100ms;
   std::map<std::string, std::string> images;
 };
 
@@ -201,6 +215,118 @@ TEST_F(ScheduledBackupTest, WorkersShareTheBandwidth) {
   const Duration expected_duration = names.size() * kMiB / kRate * 1s;
   EXPECT_FALSE(cluster->run_until(has_all_packs, expected_duration * 9 / 10));
   EXPECT_TRUE(cluster->run_until(has_all_packs, expected_duration / 4));
+}
+
+TEST_F(ScheduledBackupTest, BacklogStarvesNoVolume) {
+  request_delay = 1500ms;  // A job takes longer than the interval.
+  start_backups(1);
+  create_volumes(200);
+  run_for(300s);
+  for (const VolumeBackupInfo& info : list_states()) {
+    EXPECT_TRUE(info.last_snapshot) << info.volume;
+  }
+}
+
+TEST_F(ScheduledBackupTest, LimitedScheduleLeavesSlotsToAnother) {
+  const auto other_store = std::make_shared<backup::MemoryStore>();
+  open_store = [&](const S3Address& address) { return address.key.empty() ? store : other_store; };
+  start_backups(1, 64 * kKiB);
+  std::mt19937_64 random(1);
+  const Buffer data = Buffer::allocate(kMiB);
+  std::ranges::generate(data.get_bytes(), [&] { return static_cast<std::byte>(random()); });
+  ASSERT_TRUE(run(connect(volume_uri).call(nbd::Command::kWrite, 0, kMiB, data)));
+  ASSERT_TRUE(run(management::create_snapshots(cluster->make_context(), {{kVolume, "base"}})));
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_TRUE(run(management::clone_volume(cluster->make_context(), {kVolume, "base"},
+                                             fmt::format("clone-{}", index))));
+  }
+  run_for(2 * kIntervalSeconds * 1s);
+  const auto count_running_jobs = [&] {
+    return std::ranges::count(list_states(), true, &VolumeBackupInfo::is_running);
+  };
+  EXPECT_EQ(count_running_jobs(), 32);  // Half of the two workers' slots.
+  ASSERT_TRUE(run(management::create_volumes(cluster->make_context(), {"db"}, kMiB)));
+  ASSERT_TRUE(
+      run(management::set_schedule(cluster->make_context(), {.name = "frequent",
+                                                             .interval_seconds = 2,
+                                                             .keep_count = 1,
+                                                             .volume_prefix = "db",
+                                                             .repository = "s3://bucket/other",
+                                                             .backup_keep_count = 1})));
+  EXPECT_TRUE(
+      cluster->run_until([&] { return other_store->count_objects("manifests/") > 0; }, 12s));
+}
+
+TEST_F(ScheduledBackupTest, FailedJobGoesToAnotherWorker) {
+  const auto denied_store = std::make_shared<backup::MemoryStore>();
+  denied_store->should_fail = [] { return true; };
+  size_t failure_count = 0;
+  size_t max_failure_count = 0;
+  const Scheduler* failing_worker = nullptr;
+  open_store = [&](const S3Address&) {
+    failing_worker = failing_worker != nullptr ? failing_worker : &Scheduler::get_current();
+    failure_count = failing_worker == &Scheduler::get_current() ? failure_count + 1 : 0;
+    max_failure_count = std::max(max_failure_count, failure_count);
+    return failure_count > 0 ? denied_store : store;
+  };
+  start_backups(1);
+  run_for(20 * kIntervalSeconds * 1s);
+  EXPECT_EQ(max_failure_count, 1);
+  EXPECT_FALSE(list_states().front().is_late);
+}
+
+TEST_F(ScheduledBackupTest, UnavailableShardReleasesItsSlots) {
+  start_backups(1);
+  create_volumes(400);
+  ASSERT_TRUE(cluster->run_until([&] { return store->count_objects("manifests/") > 0; }, 60s));
+  const auto volumes = run(management::list_volumes(cluster->make_context())).value();
+  const simulation::MessageInterceptor interceptor(
+      *cluster,
+      [](const simulation::InterceptedMessage& message) {
+        const auto is_for_shard_2 =
+            [&]<typename Request, typename Response>(rpc::Method<Request, Response> method) {
+              return message.is_request && message.method_id == method.id &&
+                     parse_message<Request>(to_bytes(message.request_body)).value().shard() == 2;
+            };
+        if (!is_for_shard_2(methods::kListBackupStates) &&
+            !is_for_shard_2(methods::kGetSnapshots)) {
+          message.deliver();
+        }
+      },
+      /*includes_metadata_peers=*/true);
+  run_for(100s);
+  size_t working_count = 0;
+  for (const management::VolumeInfo& volume : volumes) {
+    if (volume.shard == ShardId(1)) {
+      ++working_count;
+      EXPECT_GT(store->count_objects("manifests/" + volume.id.substr(4)), 0);
+    }
+  }
+  EXPECT_GT(working_count, 100);
+  EXPECT_LT(working_count, 300);
+}
+
+TEST_F(ScheduledBackupTest, BackupOfAnotherSnapshotWithTheNameBlocksNoLaterOne) {
+  start_backups(1);
+  store->should_fail = [] { return true; };
+  run_for(kIntervalSeconds * 1s);
+  store->should_fail = nullptr;
+  const auto snapshots = run(management::list_snapshots(cluster->make_context(), kVolume)).value();
+  ASSERT_FALSE(snapshots.empty());
+  const uint64_t volume_id = std::stoull(
+      run(management::get_volume_info(cluster->make_context(), kVolume)).value().id.substr(4),
+      nullptr, 16);
+  backup::format::Manifest manifest;
+  backup::format::Backup& earlier = *manifest.add_backups();
+  earlier.set_sequence(1);
+  earlier.set_volume_id(volume_id);
+  earlier.set_snapshot_name(snapshots.front().name);
+  const std::string name = backup::format_manifest_name(volume_id, 1);
+  ASSERT_TRUE(
+      store->objects.emplace(name, backup::encode_object({1}, name, manifest.SerializeAsString()))
+          .second);
+  run_for(3 * kIntervalSeconds * 1s);
+  EXPECT_GT(list_states().front().last_snapshot, snapshots.front().name);
 }
 
 TEST_F(ScheduledBackupTest, StatusWarnsWithoutAWorkerThatHasTheKeys) {

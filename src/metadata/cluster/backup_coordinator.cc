@@ -13,11 +13,14 @@ constexpr Duration kMaintenanceInterval = 250ms;
 // Finds what no run and no job announces, such as a deleted snapshot or a moved volume.
 constexpr Duration kReloadInterval = 30s;
 constexpr Duration kReloadRetryDelay = 1s;
+constexpr Duration kLoadTimeout = 10s;
 
 // The workers report their running jobs to a new leader within this time.
 constexpr Duration kAdoptionDelay = 3s;
 
 constexpr Backoff kJobBackoff{1s, 60s};
+// The other workers poll within this time, and one of them may have what the failed one lacks.
+constexpr Duration kFailedWorkerDelay = 3s;
 
 // An unreachable bucket fails the jobs of all volumes.
 constexpr size_t kMaxErrorLength = 1500;
@@ -37,7 +40,7 @@ proto::PollBackupsResponse BackupCoordinator::answer_poll(
   worker.poll_time = get_time();
   release_claims(request.worker(), worker);
   for (const auto& result : request.results()) {
-    record_result(result);
+    record_result(request.worker(), result);
   }
   for (const proto::BackupJob& job : request.running_jobs()) {
     if (claim_running_job(request.worker(), job)) {
@@ -49,12 +52,12 @@ proto::PollBackupsResponse BackupCoordinator::answer_poll(
   if (get_time() >= start_time_ + kAdoptionDelay) {
     size_t job_count = 0;
     for (const auto& [key, queue] : queues_) {
-      job_count += queue.jobs.size();
+      job_count += queue.is_unavailable ? 0 : queue.jobs.size();
     }
     // A few large volumes go to different workers.
     const size_t share = divide_round_up(job_count, workers_.size());
     assign_jobs(
-        request.worker(),
+        request,
         std::min<size_t>(request.free_slot_count(), subtract_saturating(share, worker.jobs.size())),
         response);
   }
@@ -136,9 +139,10 @@ Task<> BackupCoordinator::load_queue(ShardId shard, Queue& queue) {
   request.set_repository(get_repository_tag(queue.schedule.settings().backup().repository()));
   std::map<JobKey, Job> jobs;
   do {
-    const auto page =
-        co_await context_.cluster.call_shard(shard, methods::kListBackupStates, request);
+    const auto page = co_await context_.cluster.call_shard(
+        shard, methods::kListBackupStates, request, {.deadline = get_time() + kLoadTimeout});
     if (!page) {
+      queue.is_unavailable = true;
       queue.reload_time = get_time() + kReloadRetryDelay;
       co_return;
     }
@@ -157,6 +161,7 @@ Task<> BackupCoordinator::load_queue(ShardId shard, Queue& queue) {
   }
   queue.jobs = std::move(jobs);
   queue.is_loaded = true;
+  queue.is_unavailable = false;
   for (const auto& [id, worker] : workers_) {
     for (const proto::BackupJob& job : worker.jobs) {
       claim_running_job(id, job);
@@ -186,7 +191,8 @@ void BackupCoordinator::release_claims(uint64_t worker_id, Worker& worker) {
   }
 }
 
-void BackupCoordinator::record_result(const proto::PollBackupsRequest::Result& result) {
+void BackupCoordinator::record_result(uint64_t worker_id,
+                                      const proto::PollBackupsRequest::Result& result) {
   Job* const job = find_job(result.job());
   if (job == nullptr) {
     return;
@@ -199,6 +205,7 @@ void BackupCoordinator::record_result(const proto::PollBackupsRequest::Result& r
     queue.jobs.erase({result.job().volume(), result.job().snapshot()});
   } else {
     job->error = result.error().substr(0, kMaxErrorLength);
+    job->failed_worker = worker_id;
     job->retry_time = get_time() + kJobBackoff.get_delay(++job->failure_count);
   }
 }
@@ -206,12 +213,13 @@ void BackupCoordinator::record_result(const proto::PollBackupsRequest::Result& r
 // Returns false if the job is no longer needed, has old settings, or runs on another worker.
 bool BackupCoordinator::claim_running_job(uint64_t worker_id, const proto::BackupJob& running) {
   const Queue* const queue = find_queue(running);
-  if (queue == nullptr) {
+  if (queue == nullptr || queue->is_unavailable) {
     return false;
   }
   const auto& settings = queue->schedule.settings().backup();
   if (settings.repository() != running.repository() ||
-      (running.keep_count() != 0 && running.keep_count() < settings.keep_count())) {
+      (running.keep_count() != 0 && (running.keep_count() < settings.keep_count() ||
+                                     context_.get_state().history.is_reclamation_suspended()))) {
     return false;
   }
   Job* const job = find_job(running);
@@ -224,38 +232,70 @@ bool BackupCoordinator::claim_running_job(uint64_t worker_id, const proto::Backu
   return job->worker == worker_id;
 }
 
-// Takes one job from each queue in turn.
-void BackupCoordinator::assign_jobs(uint64_t worker_id, size_t count,
-                                    proto::PollBackupsResponse& response) {
-  struct Cursor {
-    ShardId shard;
-    Queue* queue;
-    std::map<JobKey, Job>::iterator position;
+auto BackupCoordinator::find_next_job(uint64_t worker_id, Queue& queue) const
+    -> std::map<JobKey, Job>::iterator {
+  const auto is_ready = [&, now = get_time()](const auto& entry) {
+    const Job& job = entry.second;
+    const bool prefers_other_worker = job.failed_worker == worker_id && workers_.size() > 1;
+    return job.worker == 0 &&
+           job.retry_time + (prefers_other_worker ? kFailedWorkerDelay : Duration()) <= now;
   };
-  std::vector<Cursor> cursors;
-  cursors.reserve(queues_.size());
-  for (auto& [key, queue] : queues_) {
-    cursors.push_back({key.second, &queue, queue.jobs.begin()});
+  const auto start = queue.jobs.lower_bound({queue.next_volume, ""});
+  if (const auto later = std::find_if(start, queue.jobs.end(), is_ready);
+      later != queue.jobs.end()) {
+    return later;
   }
+  const auto earlier = std::find_if(queue.jobs.begin(), start, is_ready);
+  return earlier == start ? queue.jobs.end() : earlier;
+}
+
+// A job keeps its slot while it waits for its schedule's bandwidth.
+size_t BackupCoordinator::get_slot_limit(const proto::SnapshotSchedule& schedule,
+                                         size_t slot_count) const {
+  const size_t schedule_count =
+      std::ranges::count_if(context_.get_state().schedules.get_schedules(),
+                            [](const auto& entry) { return entry.second.settings().has_backup(); });
+  return schedule.settings().backup().bytes_per_second() == 0
+             ? slot_count
+             : std::max<size_t>(slot_count / std::max<size_t>(schedule_count, 2), 1);
+}
+
+// Takes one job from each queue in turn.
+void BackupCoordinator::assign_jobs(const proto::PollBackupsRequest& request, size_t count,
+                                    proto::PollBackupsResponse& response) {
+  std::vector<std::pair<ShardId, Queue*>> queues;
+  for (auto& [key, queue] : queues_) {
+    if (!queue.is_unavailable) {
+      queues.emplace_back(key.second, &queue);
+    }
+  }
+  std::map<uint64_t, size_t> job_counts;  // The worker's, by schedule.
+  for (const proto::BackupJob& job : workers_.at(request.worker()).jobs) {
+    ++job_counts[job.schedule()];
+  }
+  const size_t slot_count = request.free_slot_count() + request.running_jobs_size();
   // Recovered metadata may have a schedule that had been deleted, or a lower `keep_count`.
   const bool may_expire = !context_.get_state().history.is_reclamation_suspended();
-  const Instant now = get_time();
-  while (count > 0 && !cursors.empty()) {
-    const auto cursor = cursors.begin() + next_queue_index_++ % cursors.size();
-    cursor->position = std::find_if(cursor->position, cursor->queue->jobs.end(), [&](auto& entry) {
-      return entry.second.worker == 0 && entry.second.retry_time <= now;
-    });
-    if (cursor->position == cursor->queue->jobs.end()) {
-      cursors.erase(cursor);
+  while (count > 0 && !queues.empty()) {
+    const auto position = queues.begin() + next_queue_index_++ % queues.size();
+    const auto [shard, queue] = *position;
+    const proto::SnapshotSchedule& schedule = queue->schedule;
+    size_t& job_count = job_counts[schedule.last_run().schedule()];
+    const auto next = job_count < get_slot_limit(schedule, slot_count)
+                          ? find_next_job(request.worker(), *queue)
+                          : queue->jobs.end();
+    if (next == queue->jobs.end()) {
+      queues.erase(position);
       continue;
     }
-    cursor->position->second.worker = worker_id;
-    const proto::SnapshotSchedule& schedule = cursor->queue->schedule;
+    next->second.worker = request.worker();
+    queue->next_volume = next->first.first + 1;
+    ++job_count;
     proto::BackupJob& job = *response.add_new_jobs();
     job.set_schedule(schedule.last_run().schedule());
-    job.set_shard(cursor->shard.value);
-    job.set_volume(cursor->position->first.first);
-    job.set_snapshot(cursor->position->first.second);
+    job.set_shard(shard.value);
+    job.set_volume(next->first.first);
+    job.set_snapshot(next->first.second);
     job.set_repository(schedule.settings().backup().repository());
     job.set_keep_count(may_expire ? schedule.settings().backup().keep_count() : 0);
     --count;

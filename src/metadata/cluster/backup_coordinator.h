@@ -24,6 +24,7 @@ class BackupCoordinator {
   struct Job {
     bool has_successor = false;  // A further snapshot of the volume is pending.
     uint64_t worker = 0;         // 0 without a claim.
+    uint64_t failed_worker = 0;  // Of the last failure.
     size_t failure_count = 0;
     std::string error;
     Instant retry_time = Instant::min();
@@ -33,7 +34,9 @@ class BackupCoordinator {
   struct Queue {
     proto::SnapshotSchedule schedule;
     std::map<JobKey, Job> jobs;
+    uint64_t next_volume = 0;  // The volumes take turns, so that a backlog starves none.
     bool is_loaded = false;
+    bool is_unavailable = false;  // The last load failed. Its jobs would only occupy slots.
     Instant reload_time = Instant::min();
     TaskScope loader;
   };
@@ -49,9 +52,12 @@ class BackupCoordinator {
   Queue* find_queue(const proto::BackupJob& job);
   Job* find_job(const proto::BackupJob& job);
   void release_claims(uint64_t worker_id, Worker& worker);
-  void record_result(const proto::PollBackupsRequest::Result& result);
+  void record_result(uint64_t worker_id, const proto::PollBackupsRequest::Result& result);
   bool claim_running_job(uint64_t worker_id, const proto::BackupJob& running);
-  void assign_jobs(uint64_t worker_id, size_t count, proto::PollBackupsResponse& response);
+  std::map<JobKey, Job>::iterator find_next_job(uint64_t worker_id, Queue& queue) const;
+  size_t get_slot_limit(const proto::SnapshotSchedule& schedule, size_t slot_count) const;
+  void assign_jobs(const proto::PollBackupsRequest& request, size_t count,
+                   proto::PollBackupsResponse& response);
   void divide_bandwidth(const Worker& worker, proto::PollBackupsResponse& response) const;
 
   ClusterContext context_;

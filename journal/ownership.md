@@ -58,12 +58,17 @@ receives the same bytes in the same order, and NBD requests have no timestamp. T
 The result is still linearizable, because the write was in flight throughout. If the source writes after its arrival, the destination is fenced.
 Release 0.3.0 refused such a write of a relay by its age, which also refused valid migrations.
 
+A relay knows no more. If it is cut off from the gateways at the switchover, it holds a first write in both histories, and learns afterwards only that the source has
+written since its last contact, which is true in both. Waiting for a handover in that case would hang each migration that overlaps a failover or a relay's restart,
+which `test_destination_writes_once_the_source_has_closed` requires to work. If both of its processes are dead, it does not even receive the write until QEMU resends it.
+Registering the guest at its open does not help either: it is open in both histories.
+
 **A direct client's resend with `--shared`.** It has the bytes of a new write of the same data, on a new connection. Dropping it would lose that write.
 
 **A direct waiter that was killed** looks like one whose connection was reset, and which resends its write later. If its close ended the wait,
 the owner's next write would not fence it, and the resent write could replace that one. So its URI stays fenced.
 
-**Two direct clients of one URI** look like one client that reconnects.
+**Two direct clients of one URI** look like one client that reconnects, unless [their addresses differ](bugs/displaced-client-of-one-uri.md).
 
 ## Two hangs, found by reading
 

@@ -30,6 +30,10 @@ at most 1 MiB in a checkpoint. Other attachments have no records.
 
 - A client without a relay of this release sends nothing that identifies a resent write, so no server can recognize it. The same holds for a
   guest that resends after a kill of both processes of its relay, and for a holder of release 0.2.0.
+  Two histories prove it. In one, a client's write is applied, its reply is lost, another client overwrites the block, and the first reconnects and resends. In the other, the
+  reply arrives, and the client reconnects after the overwrite and issues a new write of the same data. The gateway cannot know whether a reply was read, and receives
+  the same bytes, but must drop the write in the first history and apply it in the second. A relay's log in a file does not help after a kill of both processes:
+  QEMU resends with other cookies, and the relay likewise does not know whether QEMU read its last replies.
 - Before format version 3, only the holder's memory has the table, because replicas of release 0.2.0 would diverge.
 - A record is [dropped](write-record-evicted.md) once 16,384 newer ones exist, which takes hundreds of new connections while its relay is disconnected. The resent write then gets `EIO`.
 

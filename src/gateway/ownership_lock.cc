@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/log.h"
+
 namespace caldera {
 namespace {
 
@@ -36,7 +38,9 @@ Task<Status> OwnershipLock::add_connection(Connection& connection) {
     request_probes(last_connected_client_);
   }
   if (connection.peer == Peer::kDirect) {
-    co_return co_await record_owner_connection(connection.instance, /*is_inherited=*/false);
+    CO_RETURN_IF_ERROR(
+        co_await record_owner_connection(connection.instance, /*is_inherited=*/false));
+    connection.follows_hangup = volume_.get_ownership().min_takeover_client.has_value();
   }
   co_return Status();
 }
@@ -200,8 +204,8 @@ Task<Status> OwnershipLock::wait_for_ownership(ConnectionPointer connection, boo
   co_return std::unexpected(*connection->write_error);
 }
 
-std::optional<Verdict> OwnershipLock::record_write(Ownership& ownership,
-                                                   const Connection& connection, bool has_data) {
+std::optional<Verdict> OwnershipLock::record_write(Ownership& ownership, Connection& connection,
+                                                   bool has_data) {
   const ClientInstance writer = connection.instance;
   if (!connection.is_linked() || connection.write_error) {
     return Verdict::kRefused;
@@ -210,12 +214,21 @@ std::optional<Verdict> OwnershipLock::record_write(Ownership& ownership,
     replace_older_connections(connection);  // A handover must not revive a copy of this write.
     return Verdict::kRefused;
   }
+  if (connection.waiting_write_count.value_or(write_count_) != write_count_) {
+    end_writes(connection, ErrorCode::kPermissionDenied, "another host of the client has written");
+    return Verdict::kRefused;
+  }
+  if (is_of_other_host(connection) &&
+      !(connection.follows_hangup && ownership.min_takeover_client)) {
+    return wait_for_other_host(connection);
+  }
   const std::optional<ClientInstance> owner = ownership.owner;
   Ownership next = ownership;
   const Verdict verdict =
       next.record_write(writer, is_rival_connected(ownership, writer), has_data);
   if (verdict == Verdict::kAccepted) {
     next.is_owner_inherited = is_inherited_guest(connection);
+    next.owner_host = volume_.get_description().has_guest_registry() ? connection.host : "";
   }
   if (connection.live_write_count == write_count_) {
     replace_older_connections(connection);
@@ -228,6 +241,23 @@ std::optional<Verdict> OwnershipLock::record_write(Ownership& ownership,
   }
   ownership = std::move(next);
   return verdict;
+}
+
+bool OwnershipLock::is_of_other_host(const Connection& connection) const {
+  const Ownership& ownership = volume_.get_ownership();
+  return ownership.owner == connection.instance && !ownership.owner_host.empty() &&
+         !connection.host.empty() && connection.host != ownership.owner_host;
+}
+
+Verdict OwnershipLock::wait_for_other_host(Connection& connection) {
+  if (!std::exchange(connection.waiting_write_count, write_count_)) {
+    log_warning("write waits for another host with the same URI",
+                {{"name", volume_.get_description().name(), LogField::kQuoted},
+                 {"host", connection.host},
+                 {"owner_host", volume_.get_ownership().owner_host}});
+  }
+  has_waiting_host_ = true;
+  return Verdict::kWaiting;
 }
 
 bool OwnershipLock::is_rival_connected(const Ownership& ownership, ClientInstance writer) const {
@@ -281,6 +311,10 @@ Status OwnershipLock::admit_write(Connection& connection) {
     return make_refusal(connection.instance);
   }
   connection.live_write_count = ++write_count_;
+  connection.waiting_write_count.reset();
+  if (std::exchange(has_waiting_host_, false)) {
+    volume_.notify_ownership_waiters();
+  }
   return {};
 }
 
@@ -351,10 +385,12 @@ Task<> OwnershipLock::run_transition(Volume::OwnershipTransition transition,
   result.set_value(co_await volume_.update_ownership(std::move(transition)));
 }
 
-// A replaced connection does not count, because its peer may be gone without a close.
+// A replaced connection does not count, because its peer may be gone without a close. Neither does
+// one that would wait for the owner's host.
 bool OwnershipLock::has_connection(ClientInstance instance) const {
-  return std::ranges::any_of(connections_, [instance](const Connection& connection) {
-    return connection.instance == instance && !connection.write_error;
+  return std::ranges::any_of(connections_, [&](const Connection& connection) {
+    return connection.instance == instance && !connection.write_error &&
+           !is_of_other_host(connection);
   });
 }
 
@@ -365,7 +401,7 @@ bool OwnershipLock::can_release(const Connection& connection) const {
       connection.peer == Peer::kDirect && volume_.get_ownership().is_owner_inherited;
   return is_exclusive() && connection.peer != Peer::kRelay && !connection.write_error &&
          !(is_tool_of_inherited_owner && volume_.get_ownership().owner == connection.instance) &&
-         !volume_.is_read_only(connection.instance.client);
+         !is_of_other_host(connection) && !volume_.is_read_only(connection.instance.client);
 }
 
 bool OwnershipLock::may_write(ClientInstance instance) const {

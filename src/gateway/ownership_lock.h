@@ -32,6 +32,10 @@ class OwnershipLock {
 
     ClientInstance instance;
     Peer peer = Peer::kDirect;
+    std::string host;             // Of a direct client, unless a proxy may have hidden it.
+    bool follows_hangup = false;  // The owner was disconnected when it was opened.
+    // The volume's write count when its write began to wait for another host of its client.
+    std::optional<uint64_t> waiting_write_count;
     uint64_t serial = 0;  // Higher for a newer connection.
     uint64_t id = 0;      // Unique among all holders of the attachment.
     // The peer was alive after this many writes to the volume. Absent once its data has waited.
@@ -108,9 +112,11 @@ class OwnershipLock {
   Task<Status> wait_for_ownership(ConnectionPointer connection, bool has_data,
                                   nbd::LivenessCheck check_liveness);
   // Returns nothing, and changes nothing, if only a liveness check is missing for kAccepted.
-  std::optional<Ownership::Verdict> record_write(Ownership& ownership, const Connection& connection,
+  std::optional<Ownership::Verdict> record_write(Ownership& ownership, Connection& connection,
                                                  bool has_data);
   bool is_rival_connected(const Ownership& ownership, ClientInstance writer) const;
+  bool is_of_other_host(const Connection& connection) const;
+  Ownership::Verdict wait_for_other_host(Connection& connection);
   bool must_register(const Connection& connection) const;
   void register_guests(Ownership& ownership) const;
   void request_probes(ClientId client);
@@ -130,6 +136,7 @@ class OwnershipLock {
   uint64_t writer_serial_ = 0;
   uint64_t write_count_ = 0;
   uint64_t term_ = 0;
+  bool has_waiting_host_ = false;  // The next write must notify it.
   Semaphore transition_lock_{1};
   TaskScope transitions_;  // A transition outlives its connection, so its outcome is always known.
 };

@@ -92,6 +92,10 @@ Task<Status> VolumeDevice::begin_transmission(const nbd::Handshake& handshake) {
   can_report_hangup_ = is_relay ? !handshake.is_route_requested : !is_forwarded;
   connection_->peer =
       is_relay ? OwnershipLock::Peer::kUnidentifiedRelay : OwnershipLock::Peer::kDirect;
+  if (const auto address = parse_address(handshake.peer_name);
+      address && address->port != 0 && !is_relay && !may_have_proxy_) {
+    connection_->host = address->host;
+  }
   CO_RETURN_IF_ERROR(co_await open_volume_->lock.add_connection(*connection_));
   publish_writer_presence();
   co_return Status();

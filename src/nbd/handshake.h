@@ -29,6 +29,7 @@ struct Handshake {
   bool uses_structured_replies = false;
   ContextSelection contexts;
   std::string forwarder;  // See Route.
+  std::string peer_name;  // Set by finish_handshake().
 
   // Returns the contexts that apply to `export_name`.
   ContextSelection get_active_contexts() const {

@@ -63,6 +63,7 @@ Task<Result<Handshake>> begin_tls_handshake(std::unique_ptr<Stream>& stream,
 
 Task<Result<NegotiatedExport>> finish_handshake(Stream& stream, Handshake handshake,
                                                 DeviceOpener open_device, Duration timeout) {
+  handshake.peer_name = stream.get_peer_name();
   const Instant open_deadline = get_time() + kExportOpenTimeout;
   while (true) {
     auto opened =

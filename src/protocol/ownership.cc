@@ -107,6 +107,7 @@ Status Ownership::hand_over(ClientId client) {
                       client, targets.size());
   }
   if (targets.empty() && owner && owner->client == client) {
+    owner_host.clear();
     return {};
   }
   Ownership next = *this;
@@ -190,6 +191,7 @@ void Ownership::set_owner(std::optional<ClientInstance> instance) {
   owner = instance;
   is_owner_designated = is_owner_inherited = is_contested = false;
   min_takeover_client.reset();
+  owner_host.clear();
   if (instance) {
     std::erase(waiters, *instance);
     idle_guests.erase(*instance);
@@ -217,6 +219,7 @@ proto::Ownership to_proto(const Ownership& ownership) {
     encode_instance(instance, *message.add_idle_guests());
   }
   message.set_is_contested(ownership.is_contested);
+  message.set_owner_host(ownership.owner_host);
   return message;
 }
 
@@ -224,7 +227,8 @@ Ownership from_proto(const proto::Ownership& message) {
   Ownership ownership{.revision = message.revision(),
                       .is_owner_designated = message.is_owner_designated(),
                       .is_owner_inherited = message.is_owner_inherited(),
-                      .is_contested = message.is_contested()};
+                      .is_contested = message.is_contested(),
+                      .owner_host = message.owner_host()};
   if (message.has_owner()) {
     ownership.owner = decode_instance(message.owner());
   }

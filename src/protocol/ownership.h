@@ -5,6 +5,7 @@
 
 #include <optional>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "protocol/export_name.h"
@@ -77,6 +78,9 @@ struct Ownership {
   std::set<ClientInstance> fenced;
   std::set<ClientInstance> idle_guests;  // They have opened the volume, and have sent no write.
   bool is_contested = false;  // There is no owner, and writes wait until only one guest is open.
+  // The IP address of a direct owner's last write, unless a proxy may have hidden it. Another host
+  // with the same URI waits.
+  std::string owner_host;
 
  private:
   size_t count_records() const { return waiters.size() + idle_guests.size() + fenced.size(); }

@@ -1,0 +1,83 @@
+"""Two hosts without relays that share a URI."""
+
+import os
+import socket
+from urllib.parse import urlsplit
+
+import nbd
+import pytest
+
+from harness.client import Client
+from harness.cluster import MIB
+from harness.scenarios import SMALL_CLUSTER, get_outcome
+from harness.waiting import TIMEOUT_SECONDS, wait_until
+
+OWNER_HOST, OTHER_HOST = "127.0.0.2", "127.0.0.3"
+DELIVERY_SECONDS = 2
+
+
+class HostClient(Client):
+    """A connection from the address `host`."""
+
+    def __init__(self, uri, host):
+        parts = urlsplit(uri)
+        self.handle = nbd.NBD()
+        self.handle.set_export_name(parts.path[1:])
+        with socket.create_connection((parts.hostname, parts.port), None, (host, 0)) as connection:
+            self.handle.aio_connect_socket(os.dup(connection.fileno()))
+        assert self.poll_until(self.handle.aio_is_ready), "the handshake timed out"
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(**SMALL_CLUSTER)
+
+
+@pytest.fixture
+def uri(cluster):
+    return cluster.create_attached_volume("vm", MIB)
+
+
+def begin_waiting_write(cluster, client):
+    def count_waits():
+        return cluster.read_logs()["gateway-0"].count("write waits for another host")
+
+    wait_count = count_waits()
+    cookie = client.begin_write(0, b"other")
+    assert get_outcome(client, cookie, DELIVERY_SECONDS) == "timeout"
+    wait_until(lambda: count_waits() > wait_count, "the write waits")
+    return cookie
+
+
+def test_other_host_neither_writes_nor_releases_the_lock(cluster, uri):
+    owner = HostClient(uri, OWNER_HOST)
+    owner.write(0, b"owner")
+    cluster.restart_gateways()
+    HostClient(uri, OTHER_HOST).disconnect()
+    assert cluster.get_clients("vm")[0]["is_owner"]
+
+    duplicate = HostClient(uri, OTHER_HOST)
+    cookie = begin_waiting_write(cluster, duplicate)
+    owner = HostClient(uri, OWNER_HOST)
+    owner.write(4096, b"again")
+    assert get_outcome(duplicate, cookie, TIMEOUT_SECONDS) in ("EPERM", "ENOTCONN")
+    assert owner.read(0, 5) == b"owner"
+
+
+@pytest.mark.parametrize("is_handed_over", [False, True])
+def test_other_host_writes_after_a_disconnect_or_a_handover(cluster, uri, is_handed_over):
+    source, destination = HostClient(uri, OWNER_HOST), HostClient(uri, OTHER_HOST)
+    source.write(0, b"owner")
+    cookie = begin_waiting_write(cluster, destination)
+    if is_handed_over:
+        cluster.run("volume", "handover", "vm", "--client", 0)
+    else:
+        source.disconnect()
+    destination.wait_for_reply(cookie)
+    destination.write(0, b"again")
+
+
+def test_uri_of_a_crashed_owner_writes_on_another_host(cluster, uri):
+    HostClient(uri, OWNER_HOST).write(0, b"owner")
+    wait_until(lambda: cluster.get_clients("vm")[0]["is_disconnected"], "the close is detected")
+    HostClient(uri, OTHER_HOST).write(0, b"other")

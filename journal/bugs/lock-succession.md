@@ -44,4 +44,5 @@ for good. Such a relay now releases an idle guest that has lost its connection, 
 
 **Tests.** `test_lock_succession.py`, `test_resent_write_does_not_replace_a_write_between_two_handovers`, `OwnershipTest`,
 `tests/model/ownership_succession.pml`. The simulation's reversed handover expected a relay's guest to write again. It now requires that the guest
-stays fenced, and that a new one of its client writes.
+stays fenced, and that a new one of its client writes. `DeadDestinationTest` expected the source's URI to write at once after the release, beside a relay's
+destination that had lost power. It now requires that this write waits for a handover, which is the third cost above.

@@ -129,6 +129,21 @@ class DeadDestinationTest : public DelayedWriteFixture,
     host->lose_power();
     ASSERT_TRUE(write_block(*source, 0, 'c'));
   }
+
+  // A relay's guest has succeeded the source, and looks like a migrated guest that is cut off.
+  void expect_source_uri_to_keep_its_write_after_the_release() {
+    if (!std::get<0>(GetParam())) {
+      expect_source_uri_to_keep_its_write();
+      return;
+    }
+    nbd::Client& client = connect(source_uri);
+    start_waiting_write(client, 'd');
+    EXPECT_EQ(read_block(client, 0).front(), 'c');
+    ASSERT_TRUE(hand_over(source_uri));
+    EXPECT_TRUE(write_block(connect(source_uri), 0, 'd'));
+    run_for(2min);
+    EXPECT_EQ(read_block(connect(source_uri), 0).front(), 'd');
+  }
 };
 
 INSTANTIATE_TEST_SUITE_P(Paths, DeadDestinationTest,
@@ -151,14 +166,14 @@ TEST_P(DeadDestinationTest, WriteDoesNotDisturbAReconnectedSource) {
 TEST_P(DeadDestinationTest, WriteThatArrivesAfterTheReleaseIsNotApplied) {
   disconnect(*source);
   deliver_delayed_write();
-  expect_source_uri_to_keep_its_write();
+  expect_source_uri_to_keep_its_write_after_the_release();
 }
 
 TEST_P(DeadDestinationTest, WriteThatWaitsForTheReleaseIsNotApplied) {
   deliver_delayed_write();
   disconnect(*source);
   run_for(2min);
-  expect_source_uri_to_keep_its_write();
+  expect_source_uri_to_keep_its_write_after_the_release();
 }
 
 TEST_P(DeadDestinationTest, HandoverDoesNotApplyTheWrite) {

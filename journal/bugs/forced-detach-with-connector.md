@@ -7,7 +7,7 @@
 **Cause.** The driver had to guess whether a connector belonged to an attachment or to Cinder's own connection on the same host, such as
 an image upload. It compared whole connectors, and the administrator's lacks two keys of the stored one.
 
-**Fix.** Cinder's services mark their own connectors, whose clients get the host `HOST/cinder`. Any other connector names an attachment by its host alone.
+**Fix.** Cinder's services mark their own connectors, whose clients get the host `HOST/cinder`. A forced detach then names an attachment by its host alone, [apart from older callers](unmarked-connection-revokes-instance.md).
 Ignoring the two keys would have let the end of an upload revoke an instance on that host.
 
 | Further bug | Fix |

@@ -1,10 +1,12 @@
 # The end of a connection without an attachment revokes an instance
 
-Found by a model that ran the earlier form of `test_host_keeps_its_access_until_its_last_detach`, with Cinder's volume manager. It is open.
+Found by a model that ran the earlier form of `test_host_keeps_its_access_until_its_last_detach`, with Cinder's volume manager.
 
 **Symptom.** `initialize_connection` and `terminate_connection` with the host of an attached instance give that instance `EPERM`. Release 0.4.0 kept its access.
 Such calls come from Cinder's older attach API, and from a `cinder-backup` that is not upgraded yet.
 
 **Cause.** Since [the fix of the forced detach](forced-detach-with-connector.md), any connector without `caldera_cinder_service` counts as that of the host's attachment.
+
+**Fix.** A connection that belongs to no attachment gets the host `HOST/legacy`. The end of such a connector revokes those clients if there are any, and only otherwise counts as a forced detach.
 
 **Test.** `tests/openstack/test_unmarked_connection.py`.

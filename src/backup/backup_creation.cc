@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
+#include "backup/object_listing.h"
 #include "backup/region_index.h"
 #include "backup/volume_history.h"
 #include "base/log.h"
@@ -37,7 +37,8 @@ class BackupUpload {
       CO_RETURN_IF_ERROR(
           co_await repository_.ensure_object(format_name_entry(repository_, backup_), ""));
     }
-    CO_ASSIGN_OR_RETURN(leftover_ids_, co_await list_object_ids(backup_.sequence()));
+    CO_ASSIGN_OR_RETURN(leftover_ids_, co_await list_object_ids(repository_, history_.volume_id,
+                                                                backup_.sequence()));
     const uint64_t size_bytes =
         std::max(backup_.size_bytes(), base_ != nullptr ? base_->size_bytes() : 0);
     const uint64_t block_count = divide_round_up(size_bytes, kBlockSize);
@@ -62,8 +63,6 @@ class BackupUpload {
   }
 
  private:
-  using IdSet = std::set<std::string>;
-
   struct BaseIndex {
     format::RegionIndex index;
     bool has_losses = false;
@@ -93,27 +92,14 @@ class BackupUpload {
     co_return Status();
   }
 
-  Task<Result<IdSet>> list_object_ids(uint64_t sequence) {
-    CO_ASSIGN_OR_RETURN(const auto objects,
-                        co_await list_data_objects(repository_, history_.volume_id, sequence));
-    IdSet ids;
-    for (const format::ObjectReference& object : objects) {
-      ids.insert(object.id());
-    }
-    co_return ids;
-  }
-
   Task<Result<bool>> is_base_object_listed(const format::ObjectReference& object) {
-    if (!base_ids_.contains(object.sequence())) {
-      CO_ASSIGN_OR_RETURN(IdSet ids, co_await list_object_ids(object.sequence()));
-      base_ids_[object.sequence()] = std::move(ids);
+    const Status status = co_await base_objects_.check_listed(object);
+    if (!has_error(status, ErrorCode::kNotFound)) {
+      CO_RETURN_IF_ERROR(status);
+      co_return true;
     }
-    const bool is_listed = base_ids_.at(object.sequence()).contains(object.id());
-    if (!is_listed) {
-      log_warning("object of the base backup is missing",
-                  {{"object", format_data_name(history_.volume_id, object)}});
-    }
-    co_return is_listed;
+    log_warning("base of backup incomplete", {{"error", status.error()}});
+    co_return false;
   }
 
   // Omits the packs that the repository has lost.
@@ -145,7 +131,9 @@ class BackupUpload {
   // A proxy may answer an upload with a success of its own.
   Task<Status> check_uploads_listed() {
     if (!new_ids_.empty()) {
-      CO_ASSIGN_OR_RETURN(const IdSet listed_ids, co_await list_object_ids(backup_.sequence()));
+      CO_ASSIGN_OR_RETURN(
+          const ObjectIdSet listed_ids,
+          co_await list_object_ids(repository_, history_.volume_id, backup_.sequence()));
       if (!std::ranges::includes(listed_ids, new_ids_)) {
         co_return make_error(ErrorCode::kBusy, "{} lacks an object that was uploaded",
                              repository_.format_address(format_data_directory(history_.volume_id)));
@@ -252,9 +240,9 @@ class BackupUpload {
   format::Backup backup_;
   format::Backup* base_ = nullptr;  // In `manifest_`.
   std::map<uint64_t, format::Region> base_regions_;
-  std::map<uint64_t, IdSet> base_ids_;  // The listed objects, by sequence.
-  IdSet leftover_ids_;                  // Of earlier attempts, and unused so far.
-  IdSet new_ids_;                       // The objects of this sequence that the backup uses.
+  ObjectListing base_objects_{repository_, history_.volume_id};
+  ObjectIdSet leftover_ids_;  // Of earlier attempts, and unused so far.
+  ObjectIdSet new_ids_;       // The objects of this sequence that the backup uses.
   TransferWindow uploads_{Repository::kWindowSize};
 };
 

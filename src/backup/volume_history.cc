@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "backup/object_listing.h"
 #include "backup/region_index.h"
 
 namespace caldera::backup {
@@ -69,28 +70,59 @@ Task<Status> delete_unused_objects(Repository& repository, const VolumeHistory& 
   co_return Status();
 }
 
-Task<Result<std::vector<format::Backup>>> attempt_expiry(Repository& repository,
-                                                         uint32_t keep_count,
-                                                         VolumeHistory history) {
-  std::vector<format::Backup> expired(history.manifest.backups().begin(),
-                                      history.manifest.backups().end());
+Task<Status> check_objects_listed(Repository& repository, const format::Backup& backup) {
+  CO_ASSIGN_OR_RETURN(const auto manifest, co_await load_backup_manifest(repository, backup));
+  ObjectListing listing(repository, backup.volume_id());
+  for (const format::Region& region : manifest.regions()) {
+    CO_ASSIGN_OR_RETURN(const auto index,
+                        co_await load_region_index(repository, backup.volume_id(), region));
+    for (const format::Pack& pack : index.packs()) {
+      CO_RETURN_IF_ERROR(co_await listing.check_listed(pack.object()));
+    }
+  }
+  co_return Status();
+}
+
+// Appends the backups that it has removed to `expired`.
+Task<Status> attempt_expiry(Repository& repository, uint32_t keep_count, VolumeHistory& history,
+                            std::vector<format::Backup>& expired) {
   format::Manifest manifest = make_next_manifest(history);
   expire_oldest_backups(manifest, keep_count);
-  expired.resize(expired.size() - manifest.backups_size());
+  const auto& backups = history.manifest.backups();
+  const std::vector<format::Backup> removed(backups.begin(),
+                                            backups.end() - manifest.backups_size());
+  if (!removed.empty() && keep_count != 0) {
+    const format::Backup& newest = *manifest.backups().rbegin();
+    if (Status status = co_await check_objects_listed(repository, newest); !status) {
+      status.error().message.insert(0, fmt::format("no backup expires for {}@{}: ",
+                                                   newest.volume_name(), newest.snapshot_name()));
+      co_return status;
+    }
+  }
   // Only a commit proves that no writer will use the objects of the next sequence.
   CO_ASSIGN_OR_RETURN(
       const auto leftovers,
       co_await list_data_objects(repository, history.volume_id, history.get_sequence() + 1));
-  if (!expired.empty() || !leftovers.empty()) {
+  if (!removed.empty() || !leftovers.empty()) {
     CO_RETURN_IF_ERROR(co_await commit_manifest(repository, history, std::move(manifest)));
+    expired.insert(expired.end(), removed.begin(), removed.end());
   } else if (history.sequences.empty()) {
-    co_return expired;
+    co_return Status();
   } else {
     CO_RETURN_IF_ERROR(co_await confirm_history(repository, history));
   }
   CO_RETURN_IF_ERROR(co_await delete_garbage(repository, history));
-  CO_RETURN_IF_ERROR(co_await delete_unused_objects(repository, history));
-  co_return expired;
+  co_return co_await delete_unused_objects(repository, history);
+}
+
+// Fails with kBusy if another writer may have deleted an object that the attempt did not find.
+Task<Status> expire_history(Repository& repository, uint32_t keep_count, VolumeHistory history,
+                            std::vector<format::Backup>& expired) {
+  const Status status = co_await attempt_expiry(repository, keep_count, history, expired);
+  if (is_object_lost(status)) {
+    CO_RETURN_IF_ERROR(co_await confirm_history(repository, history));
+  }
+  co_return status;
 }
 
 }  // namespace
@@ -194,9 +226,11 @@ Task<Status> delete_garbage(Repository& repository, const VolumeHistory& history
 
 Task<Result<std::vector<format::Backup>>> expire_backups(Repository& repository, uint64_t volume_id,
                                                          uint32_t keep_count) {
-  co_return co_await change_history(repository, volume_id, [&](VolumeHistory history) {
-    return attempt_expiry(repository, keep_count, std::move(history));
-  });
+  std::vector<format::Backup> expired;
+  CO_RETURN_IF_ERROR(co_await change_history(repository, volume_id, [&](VolumeHistory history) {
+    return expire_history(repository, keep_count, std::move(history), expired);
+  }));
+  co_return expired;
 }
 
 }  // namespace caldera::backup

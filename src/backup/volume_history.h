@@ -66,6 +66,7 @@ Task<Status> delete_garbage(Repository& repository, const VolumeHistory& history
 
 // Keeps the newest `keep_count` backups, and returns the others. It also reads all their indexes,
 // and deletes the objects that failed writers have left. A running backup then starts again.
+// Unless `keep_count` is 0, it expires nothing if the newest backup lacks an object.
 Task<Result<std::vector<format::Backup>>> expire_backups(Repository& repository, uint64_t volume_id,
                                                          uint32_t keep_count);
 

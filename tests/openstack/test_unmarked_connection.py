@@ -5,14 +5,11 @@ from cinder.volume import volume_utils
 
 from cinder_service import CinderService
 from harness.client import Client
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import try_write
 from harness.waiting import TIMEOUT_SECONDS
 
-KNOWN_ISSUE = expect_failure("the driver takes any connector without SERVICE_KEY for an attachment")
 
-
-@pytest.mark.parametrize("has_service_key", [True, pytest.param(False, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("has_service_key", [True, False])
 def test_end_of_a_connection_keeps_the_instance_of_its_host(cinder: CinderService,
                                                             has_service_key: bool) -> None:
     """cinder-backup of release 0.4.0, and a caller of os-initialize_connection, send no key."""
@@ -26,4 +23,4 @@ def test_end_of_a_connection_keeps_the_instance_of_its_host(cinder: CinderServic
     cinder.manager.terminate_connection(cinder.context, volume.id, connector)
 
     outcome = try_write(instance, TIMEOUT_SECONDS)
-    check_promise(outcome == "ok", f"the write of the attached instance gets {outcome}")
+    assert outcome == "ok", f"the write of the attached instance gets {outcome}"

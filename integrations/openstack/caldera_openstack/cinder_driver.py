@@ -34,6 +34,7 @@ NO_LIMITS = {"iops": 0, "bytes_per_second": 0, "burst_seconds": 1}
 LIMITS_BY_QOS_KEY = {"total_iops_sec": "iops", "total_bytes_sec": "bytes_per_second",
                      "burst_seconds": "burst_seconds"}
 SERVICE_HOST_SUFFIX = "/cinder"
+LEGACY_HOST_SUFFIX = "/legacy"
 
 # The changes to a group or a group snapshot, and to its members. None is a success.
 GroupUpdate = tuple[Properties | None, list[Properties] | None]
@@ -76,14 +77,16 @@ def load_limits(volume_type_id: str | None) -> dict[str, int]:
 
 
 def get_client_host(connector: Properties) -> str:
-    """Keeps the clients of Cinder's own connections apart from those of an instance on its host."""
-    return str(connector["host"]) + (SERVICE_HOST_SUFFIX if connector.get(SERVICE_KEY) else "")
+    """Keeps the clients of a host's attachments apart from those of Cinder's own connections, and
+    of os-initialize_connection. Cinder adds `mode` only to the connector of an attachment."""
+    suffix = ("" if "mode" in connector
+              else SERVICE_HOST_SUFFIX if connector.get(SERVICE_KEY) else LEGACY_HOST_SUFFIX)
+    return f"{connector['host']}{suffix}"
 
 
-def count_attachments(volume: objects.Volume, client_host: str) -> int:
+def count_attachments(volume: objects.Volume, host: str) -> int:
     return sum(1 for attachment in volume.volume_attachment
-               if attachment.connector and attachment.connector.get("host")
-               and get_client_host(attachment.connector) == client_host)
+               if attachment.connector and attachment.connector.get("host") == host)
 
 
 class CalderaDriver(driver.CloneableImageVD, driver.BaseVD):
@@ -277,20 +280,27 @@ class CalderaDriver(driver.CloneableImageVD, driver.BaseVD):
             if not connector:
                 self._call_api("POST", f"/volumes/{volume.name}/detach", force=True)
                 return False
-            client_host = get_client_host(connector)
-            if count_attachments(volume, client_host) > 1:  # One of them is being deleted.
+            host_name, client_host = str(connector["host"]), get_client_host(connector)
+            if client_host != host_name:
+                has_revoked = self._revoke_clients(volume, lambda host: host == client_host)
+                # Otherwise it is os-force_detach, whose connector lacks `mode` too.
+                if has_revoked or connector.get(SERVICE_KEY):
+                    return False
+            if count_attachments(volume, host_name) > 1:  # One of them is being deleted.
                 return True
-            self._revoke_clients(volume, lambda host: host == client_host)
+            self._revoke_clients(volume, lambda host: host == host_name)
         return False
 
-    def _revoke_clients(self, volume: objects.Volume, matches_host: Callable[[str], bool]) -> None:
+    def _revoke_clients(self, volume: objects.Volume, matches_host: Callable[[str], bool]) -> bool:
+        """Returns whether there was one."""
         path = f"/volumes/{volume.name}"
         info = self._call_api("GET", path)
-        for client in info["clients"]:
-            if matches_host(client["host"] or ""):
-                with ignore_api_error("not_found"):
-                    self._call_api("POST", f"{path}/detach", client=client["client"],
-                                   attachment_id=info["attachment_id"], force=True)
+        clients = [client for client in info["clients"] if matches_host(client["host"] or "")]
+        for client in clients:
+            with ignore_api_error("not_found"):
+                self._call_api("POST", f"{path}/detach", client=client["client"],
+                               attachment_id=info["attachment_id"], force=True)
+        return bool(clients)
 
     # Snapshots.
 

@@ -28,30 +28,35 @@ class TrashTimer {
     const auto names = std::views::keys(state.directory.get_trashed_volumes());
     if (state.format_version < kFormatVersion5 ||
         (std::ranges::equal(names, std::views::keys(state.trash_ages)) &&
-         (state.trash_ages.empty() || get_time() < log_time_ + kAgeInterval))) {
+         (state.trash_ages.empty() || unlogged_time_ < kAgeInterval))) {
       co_return;
     }
     proto::ClusterCommand command;
-    const Duration elapsed = get_time() - log_time_;
-    command.set_age_trash(elapsed / 1s);
+    command.set_age_trash(state.trash_ages.empty() ? 0 : unlogged_time_ / 1s);
     // A failed proposal may still apply, so its seconds are never proposed again.
+    unlogged_time_ %= 1s;
     std::ignore = co_await propose_cluster_command(context_.group, std::move(command));
-    log_time_ = get_time() - elapsed % 1s;
   }
 
-  void exclude_time(Duration duration) { log_time_ += duration; }
+  // A much longer round than usual was a pause of this process.
+  void finish_round(bool has_served) {
+    const Instant now = get_time();
+    const Duration duration = now - std::exchange(round_start_time_, now);
+    unlogged_time_ += has_served ? std::min(duration, 2 * kExpiryInterval) : Duration();
+  }
 
   bool has_aged(const std::string& name, int64_t seconds) const {
     const ClusterState& state = context_.get_state();
     const auto age = state.trash_ages.find(name);
     return state.format_version < kFormatVersion5 ||
            (age != state.trash_ages.end() &&
-            std::cmp_greater_equal(age->second + (get_time() - log_time_) / 1s, seconds));
+            std::cmp_greater_equal(age->second + unlogged_time_ / 1s, seconds));
   }
 
  private:
   const ClusterContext& context_;
-  Instant log_time_ = get_time();
+  Instant round_start_time_ = get_time();
+  Duration unlogged_time_{};
 };
 
 // A restore needs every shard.
@@ -93,11 +98,11 @@ void assign_trash_name(proto::ChangeVolumesRequest& request, ClusterTime time, u
 Task<> delete_expired_volumes(ClusterContext context) {
   TrashTimer timer(context);
   while (true) {
-    const Instant start_time = get_time();
     co_await sleep_for(kExpiryInterval);
-    if (!context.get_state().directory.get_trashed_volumes().empty() &&
-        !co_await check_restore_possible(context)) {
-      timer.exclude_time(get_time() - start_time);
+    const bool has_served = context.get_state().directory.get_trashed_volumes().empty() ||
+                            co_await check_restore_possible(context);
+    timer.finish_round(has_served);
+    if (!has_served) {
       continue;
     }
     co_await timer.log_ages();

@@ -4,15 +4,12 @@ import pytest
 
 from harness.client import Client, generate_data
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.s3_mock import S3Mock
 from harness.scenarios import SMALL_CLUSTER
 from test_s3_faults import REPOSITORY, write_config
 
-KNOWN_ISSUE = expect_failure("an expiry does not list the objects of the backups that it keeps")
 
-
-@pytest.mark.parametrize("is_pack_missing", [False, pytest.param(True, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("is_pack_missing", [False, True])
 def test_expiry_keeps_a_backup_that_restores(start_cluster, scratch_directory, monkeypatch,
                                              is_pack_missing):
     cluster = start_cluster(**SMALL_CLUSTER)
@@ -36,5 +33,6 @@ def test_expiry_keeps_a_backup_that_restores(start_cluster, scratch_directory, m
         statuses = [cluster.run("backup", "verify", f"{REPOSITORY}/{name}",
                                 expected_status=None).returncode
                     for name in ("vm@first", "vm@second")]
-        check_promise(0 in statuses, f"no backup restores after an expiry with the status "
-                                     f"{expiry.returncode}: {expiry.stdout}")
+        assert 0 in statuses, (
+            f"no backup restores after an expiry with the status "
+            f"{expiry.returncode}: {expiry.stdout}")

@@ -4,14 +4,12 @@ import time
 
 import pytest
 
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER
 
 KEEP_SECONDS = 30
-KNOWN_ISSUE = expect_failure("a leader counts its own pause as time in which all shards served")
 
 
-@pytest.mark.parametrize("fault", ["kill", pytest.param("pause", marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_metadata_outage_delays_the_expiry(start_cluster, fault):
     cluster = start_cluster(**SMALL_CLUSTER)
     names = cluster.get_node_names("metadata")
@@ -31,5 +29,5 @@ def test_metadata_outage_delays_the_expiry(start_cluster, fault):
     service_seconds = time.monotonic() - start_time - KEEP_SECONDS
     if service_seconds >= KEEP_SECONDS:
         pytest.skip("the steps outside the outage took the entry's whole period")
-    check_promise(result.returncode == 0,
-                  f"the restore fails after {service_seconds:.0f} s of service: {result.stderr}")
+    assert result.returncode == 0, (
+        f"the restore fails after {service_seconds:.0f} s of service: {result.stderr}")

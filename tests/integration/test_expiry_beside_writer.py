@@ -3,15 +3,12 @@
 import pytest
 
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.s3_mock import S3Mock
 from harness.scenarios import SMALL_CLUSTER
 from test_s3_faults import REPOSITORY, write_config
 
-KNOWN_ISSUE = expect_failure("an expiry does not start again if a kept backup has expired")
 
-
-@pytest.mark.parametrize("keep_count", [3, pytest.param(2, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("keep_count", [3, 2])
 def test_expiry_succeeds_beside_a_backup(start_cluster, scratch_directory, monkeypatch, keep_count):
     cluster = start_cluster(**SMALL_CLUSTER)
     cluster.run("volume", "create", "vm", "--size", MIB)
@@ -34,4 +31,4 @@ def test_expiry_succeeds_beside_a_backup(start_cluster, scratch_directory, monke
                              expected_status=None)
 
         assert len(cluster.run_json("backup", "verify", REPOSITORY)) == keep_count
-        check_promise(expiry.returncode == 0, f"the expiry fails: {expiry.stderr}")
+        assert expiry.returncode == 0, f"the expiry fails: {expiry.stderr}"

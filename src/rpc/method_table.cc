@@ -23,6 +23,7 @@ constexpr auto kRules = std::to_array<MethodRule>({
     {103, "Delete", kNoOtherRole, kStorage},
     {104, "Verify", kGateway | kWorker, kStorage},
     {105, "ListFragments", kNoOtherRole, kStorage},
+    {106, "GetDiskState", kNoOtherRole, kStorage},
     {120, "ClaimHistory", kNoOtherRole, kStorage},
 
     {200, "OpenSession", kGateway | kWorker},

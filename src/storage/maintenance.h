@@ -29,7 +29,11 @@ class Maintenance {
   // Whether every shard knows which of its fragments the node has found missing or damaged.
   bool is_reconciled() const;
 
-  bool may_be_old_copy() const;  // See Reconciler.
+  // Whether this holds for any Reconciler.
+  bool may_be_old_copy() const;
+  bool has_lacked_fragments() const;
+
+  bool is_confirmed_by_reachable_shards(ShardId shard) const;  // See proto::DiskState.
 
   // Tracks the shards until is_reconciled() holds, or until `deadline`.
   Task<> wait_until_reconciled(Instant deadline);

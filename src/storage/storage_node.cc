@@ -1,6 +1,7 @@
 #include "storage/storage_node.h"
 
 #include "base/log.h"
+#include "base/scope_exit.h"
 #include "protocol/cluster_methods.h"
 #include "storage/maintenance.h"
 #include "storage/self_test.h"
@@ -114,6 +115,10 @@ class ClusterMembership {
   Task<Error> send_heartbeats(proto::RegisterStorageNodeResponse registration) {
     Maintenance maintenance(store_, cluster_, options_, server_.get_incarnation(),
                             std::exchange(may_lack_fragments_, true));
+    server_.set_confirmation_check([&](ShardId shard) {
+      return !registration.is_substitute() && maintenance.is_confirmed_by_reachable_shards(shard);
+    });
+    const ScopeExit reset_check([this] { server_.set_confirmation_check(nullptr); });
     SelfTest self_test(disk_, store_, cluster_);
     proto::StorageHeartbeatRequest request;
     request.set_node(store_.get_identity().node.value);
@@ -128,6 +133,7 @@ class ClusterMembership {
     // Replies to puts announce a substitution until the writers' views show it.
     const Instant announcement_end_time =
         registration.is_substitute() ? get_time() + kViewRefreshInterval : Instant::min();
+    bool has_reported_reconciliation = false;
     for (;;) {
       if (maintenance.has_foreign_view()) {
         std::ignore = co_await cluster_.refresh_view(get_time() + options_.heartbeat_interval);
@@ -144,7 +150,10 @@ class ClusterMembership {
       co_await self_test.wait_until_healthy();
       // Until then, the safety checks count this node as down.
       request.set_is_reconciled(maintenance.is_reconciled() && self_test.was_reached());
-      request.set_may_be_old_copy(maintenance.may_be_old_copy());
+      // One shard's repairs may finish long before another shard answers for the first time.
+      request.set_may_be_old_copy(
+          maintenance.may_be_old_copy() ||
+          (!has_reported_reconciliation && maintenance.has_lacked_fragments()));
       if (request.is_reconciled()) {
         server_.set_may_be_old_copy(request.may_be_old_copy() ||
                                     get_time() < announcement_end_time);
@@ -156,6 +165,7 @@ class ClusterMembership {
           !has_error(response, ErrorCode::kBusy)) {
         co_return response.error();
       }
+      has_reported_reconciliation |= response && request.is_reconciled();
     }
   }
 

@@ -53,6 +53,7 @@ StorageServer::StorageServer(Runtime runtime, FragmentStore& store)
   server_.handle(methods::kClaimHistory, std::bind_front(&StorageServer::handle_claim, this));
   server_.handle(methods::kVerify, std::bind_front(&StorageServer::handle_verify, this));
   server_.handle(methods::kListFragments, std::bind_front(&StorageServer::handle_list, this));
+  server_.handle(methods::kGetDiskState, std::bind_front(&StorageServer::handle_get_state, this));
   server_.set_stored_revocations_getter(
       [this] { return rpc::encode_revocations(store_.get_revocations()); });
 }
@@ -148,6 +149,15 @@ Task<Result<proto::ListFragmentsResponse>> StorageServer::handle_list(
   }
   *response.mutable_space() = store_.get_space();
   co_return response;
+}
+
+Task<Result<proto::DiskState>> StorageServer::handle_get_state(proto::GetDiskStateRequest request) {
+  CO_RETURN_IF_ERROR(store_.check_node(NodeId(request.node())));
+  proto::DiskState state;
+  *state.mutable_space() = store_.get_space();
+  state.set_is_confirmed_by_reachable_shards(confirmation_check_ &&
+                                             confirmation_check_(ShardId(request.shard())));
+  co_return state;
 }
 
 }  // namespace caldera::storage

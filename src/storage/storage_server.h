@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/disk_state.h"
 #include "rpc/server.h"
 #include "runtime/semaphore.h"
 #include "storage/append_handler.h"
@@ -19,6 +20,11 @@ class StorageServer {
   Address get_address() const { return server_.get_address(); }
   void set_may_be_old_copy(bool may_be_old_copy) { may_be_old_copy_ = may_be_old_copy; }
 
+  // `check` supplies DiskState::is_confirmed_by_reachable_shards, which is false if it is null.
+  void set_confirmation_check(std::function<bool(ShardId)> check) {
+    confirmation_check_ = std::move(check);
+  }
+
  private:
   void handle_append(const rpc::IncomingMessage& request, rpc::Responder responder);
   void coalesce_wakeups() const;
@@ -29,10 +35,12 @@ class StorageServer {
       rpc::Received<proto::ClaimHistoryRequest> message);
   Task<Result<proto::VerifyResponse>> handle_verify(proto::VerifyRequest request);
   Task<Result<proto::ListFragmentsResponse>> handle_list(proto::ListFragmentsRequest request);
+  Task<Result<proto::DiskState>> handle_get_state(proto::GetDiskStateRequest request);
 
   FragmentStore& store_;
   Incarnation incarnation_;
   bool may_be_old_copy_ = !store_.is_new();
+  std::function<bool(ShardId)> confirmation_check_;
   AppendHandler appends_;
   ReadHandler reads_;
   Callback wakeup_coalescer_{[this] { coalesce_wakeups(); }};

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "protocol/cluster_methods.h"
+#include "protocol/disk_state.h"
 #include "protocol/shard_methods.h"
 #include "rpc/client.h"
 #include "rpc/server.h"
@@ -30,6 +31,8 @@ struct MetadataState {
   std::set<FragmentId> missing;
   proto::NodeSpace reported_space;
   uint32_t shard_count = 2;
+  bool is_second_shard_reachable = false;
+  bool is_substitute = false;
   std::optional<uint32_t> shard_count_at_registration;  // Then replaces `shard_count`.
   std::set<uint32_t> listed_shards;
   Duration listing_delay{};
@@ -82,7 +85,8 @@ class FakeMetadata {
     for (uint32_t id = 1; id <= state_.shard_count; ++id) {
       proto::GroupLayout& shard = *view.add_shards();
       shard.set_id(id);
-      shard.add_replica_addresses(id == 2 ? "unreachable:7000" : "metadata:7000");
+      shard.add_replica_addresses(id == 2 && !state_.is_second_shard_reachable ? "unreachable:7000"
+                                                                               : "metadata:7000");
     }
     return view;
   }
@@ -93,6 +97,7 @@ class FakeMetadata {
     state_.shard_count = state_.shard_count_at_registration.value_or(state_.shard_count);
     proto::RegisterStorageNodeResponse response;
     response.set_node(state_.node);
+    response.set_is_substitute(state_.is_substitute);
     response.set_format_version(kNewestFormatVersion);
     response.set_cluster_uuid(state_.cluster_uuid);
     return response;
@@ -202,6 +207,14 @@ class StorageNodeTest : public testing::Test {
     return sequences;
   }
 
+  bool is_confirmed_for(uint32_t shard) {
+    proto::GetDiskStateRequest request;
+    request.set_shard(shard);
+    return call_node(methods::kGetDiskState, request)
+        .value()
+        .body.is_confirmed_by_reachable_shards();
+  }
+
   MetadataState state;
   std::optional<Status> exit_status;
   Simulator simulator{1};
@@ -250,6 +263,48 @@ TEST_F(StorageNodeTest, OnlyAFragmentThatItHasNotDeletedMakesADiskAnOldCopy) {
     EXPECT_TRUE(state.missing.contains(id));
     EXPECT_EQ(state.is_old_copy, !is_stored);
   }
+}
+
+TEST_F(StorageNodeTest, RestartedDiskIsConfirmedOnlyForTheShardsThatAnswer) {
+  restart_node();
+  simulator.run_for(3s);
+  EXPECT_FALSE(is_confirmed_for(1));  // Shard 2 may be about to answer.
+  simulator.run_for(5s);
+  EXPECT_TRUE(is_confirmed_for(1));
+  EXPECT_FALSE(is_confirmed_for(2));
+  EXPECT_FALSE(is_confirmed_for(3));
+
+  state.is_substitute = true;
+  restart_node();
+  simulator.run_for(10s);
+  EXPECT_FALSE(is_confirmed_for(1));
+}
+
+TEST_F(StorageNodeTest, DiskIsNotConfirmedDuringALongListing) {
+  state.is_second_shard_reachable = true;
+  ASSERT_TRUE(append_cell(make_fragment_id(1)));
+  state.references.assign(50, {make_fragment_id(1), kCellSize});
+  state.listing_delay = 400ms;
+  restart_node();
+  simulator.run_for(15s);
+  EXPECT_FALSE(is_confirmed_for(1));
+  simulator.run_for(15s);
+  EXPECT_TRUE(is_confirmed_for(1));
+}
+
+TEST_F(StorageNodeTest, DiskStaysAnOldCopyIfItsRepairPrecedesTheAnswerOfAnotherShard) {
+  state.references = {{make_fragment_id(1), kCellSize}};
+  restart_node();
+  state.is_old_copy.reset();
+  simulator.run_for(5s);
+  ASSERT_THAT(state.missing, ElementsAre(make_fragment_id(1)));
+  state.references.clear();
+  simulator.run_for(2 * options.reconcile.second_pass_delay);
+  EXPECT_FALSE(is_confirmed_for(1));
+
+  state.is_second_shard_reachable = true;
+  simulator.run_for(1min);
+  EXPECT_EQ(state.is_old_copy, true);
 }
 
 TEST_F(StorageNodeTest, RejectsAnotherNodeAndMalformedRequests) {

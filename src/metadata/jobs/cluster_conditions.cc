@@ -47,10 +47,21 @@ void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes,
     return;
   }
   space_ = hosts.measure_space();
+  live_limit_ = find_live_limit(nodes);
   // The last sum of the live bytes may precede a deletion.
-  needs_exact_counts_ = is_near_live_limit(std::min(to_raw_bytes(live_bytes), space_.used_bytes),
-                                           find_live_limit(nodes));
+  needs_exact_counts_ =
+      is_near_live_limit(std::min(to_raw_bytes(live_bytes), space_.used_bytes), live_limit_);
   relocation_budget_ = compute_relocation_budget(space_, healthy_count);
+}
+
+double ClusterConditions::get_cleaning_free_fraction() const {
+  const double free_fraction = space_.get_free_fraction();
+  if (!is_view_stale_ || space_.used_bytes == 0) {
+    return free_fraction;
+  }
+  const uint64_t headroom_bytes = subtract_saturating(live_limit_, used_bytes_);
+  return std::min(free_fraction, static_cast<double>(headroom_bytes) /
+                                     static_cast<double>(space_.get_total_bytes()));
 }
 
 // The nodes of a host return one by one, so a node keeps its value until it is up itself.

@@ -32,6 +32,9 @@ class ClusterConditions {
   // Supplies what precedes the first sample.
   void set_down_time(NodeId id, Instant time) { nodes_[id].down_time = time; }
 
+  // Whether the cluster group sends no views. See get_cleaning_free_fraction().
+  void set_view_stale(bool is_stale) { is_view_stale_ = is_stale; }
+
   // A node that is newer than the last sample counts as healthy.
   Node get_node(NodeId node) const;
 
@@ -45,6 +48,10 @@ class ClusterConditions {
 
   const std::vector<NodeId>& get_absent_nodes() const { return absent_.nodes; }
   const ClusterSpace& get_space() const { return space_; }
+
+  // The free fraction that paces cleaning. Without new sums of the live bytes, gateways apply the
+  // live limit to the used bytes. So while the view is stale, only the space below it is free.
+  double get_cleaning_free_fraction() const;
 
   // Of all nodes that are not retired.
   uint64_t get_used_bytes() const { return used_bytes_; }
@@ -67,6 +74,8 @@ class ClusterConditions {
   AbsentNodes absent_;
   ClusterSpace space_;
   uint64_t used_bytes_ = 0;
+  uint64_t live_limit_ = kNoLiveLimit;
+  bool is_view_stale_ = false;
   bool can_hold_all_data_ = true;
   bool needs_exact_counts_ = false;
   RelocationBudget relocation_budget_;

@@ -62,8 +62,11 @@ Status JobService::refresh_scheduler(SessionId session) {
   }
   scheduler_->set_share_duration(
       compute_share_duration(cluster_.get_gateway_count(), cluster_.get_storage_nodes().size()));
-  scheduler_->refresh_conditions(cluster_.get_storage_nodes(), cluster_.get_shards().size(),
-                                 cluster_.get_live_bytes(), cluster_.get_storage_change_count());
+  space_probe_.refresh_space(state.shard);
+  scheduler_->set_view_stale(space_probe_.is_view_stale());
+  scheduler_->refresh_conditions(space_probe_.get_storage_nodes(), cluster_.get_shards().size(),
+                                 cluster_.get_live_bytes(),
+                                 space_probe_.get_storage_change_count());
   return {};
 }
 

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "metadata/jobs/job_scheduler.h"
+#include "metadata/jobs/space_probe.h"
 #include "metadata/shard/shard_view.h"
 
 namespace caldera {
@@ -30,6 +31,7 @@ class JobService {
   ShardView& shard_;
   ClusterClient& cluster_;
   const JobOptions& options_;
+  SpaceProbe space_probe_{cluster_};
   std::optional<JobScheduler> scheduler_;
   HashMap<NodeId, Instant> down_times_;
   TaskScope tasks_;

@@ -88,7 +88,7 @@ void WriteActivity::record_space_sample(size_t shard_count) {
     size_samples_.pop_front();
   }
   mean_free_fraction_ =
-      std::lerp(mean_free_fraction_, cluster_.get_space().get_free_fraction(), weight);
+      std::lerp(mean_free_fraction_, cluster_.get_cleaning_free_fraction(), weight);
   mean_reported_block_count_ = std::lerp(mean_reported_block_count_,
                                          static_cast<double>(size_samples_.front().second), weight);
 }

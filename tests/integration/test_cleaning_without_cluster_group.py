@@ -5,7 +5,6 @@ import time
 
 from harness.client import Client, generate_data
 from harness.cluster import KIB, MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER, get_outcome
 from harness.waiting import TIMEOUT_SECONDS
 from soak.support import add_second_shard, run_shard_nodes
@@ -15,7 +14,6 @@ WRITE_SIZE = 16 * KIB
 OVERWRITTEN_MIB = 400
 
 
-@expect_failure("the shard plans its cleaning by the free space in its last cluster view")
 def test_overwrites_continue_without_the_cluster_group(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
     data = generate_data(WRITE_SIZE, "overwrite")
@@ -33,5 +31,5 @@ def test_overwrites_continue_without_the_cluster_group(start_cluster):
             cookies = [client.begin_write(generator.randrange(0, VOLUME_SIZE, WRITE_SIZE), data)
                        for _ in range(MIB // WRITE_SIZE)]
             outcomes = {get_outcome(client, cookie, TIMEOUT_SECONDS) for cookie in cookies}
-            check_promise("ENOSPC" not in outcomes, f"ENOSPC after {written_mib} MiB of overwrites")
+            assert "ENOSPC" not in outcomes, f"ENOSPC after {written_mib} MiB of overwrites"
             assert outcomes == {"ok"}

@@ -1,5 +1,6 @@
 #include "metadata/cluster/live_data_monitor.h"
 
+#include "metadata/cluster/live_data_sum.h"
 #include "metadata/cluster/shard_calls.h"
 #include "protocol/cluster_space.h"
 #include "protocol/volume_methods.h"
@@ -12,11 +13,21 @@ constexpr uint64_t kRoundsPerRoutineSum = 5;
 // Near the live limit, a change of the used bytes by this part of it causes a sum at once.
 constexpr uint64_t kLiveLimitResolution = 512;
 
+uint64_t sum_used_bytes(const HashMap<NodeId, StorageNode>& nodes) {
+  uint64_t used_bytes = 0;
+  for (const auto& [id, node] : nodes) {
+    used_bytes +=
+        node.info.state() == proto::NODE_STATE_RETIRED ? 0 : node.info.space().used_bytes();
+  }
+  return used_bytes;
+}
+
 }  // namespace
 
 Task<> monitor_live_data(ClusterContext context, uint64_t& live_bytes) {
   const proto::GetShardStatisticsRequest request;
   live_bytes = 0;
+  LiveDataSum sum(context.cluster.get_live_bytes());
   uint64_t summed_used_bytes = 0;
   for (uint64_t round = 0;; ++round) {
     co_await sleep_for(
@@ -30,18 +41,20 @@ Task<> monitor_live_data(ClusterContext context, uint64_t& live_bytes) {
           live_bytes == 0 || high_bytes - low_bytes > live_limit / kLiveLimitResolution;
       // Clients keep the last sum, so it must be current before a fast load reaches the limit.
       const bool is_needed = !is_above_high_watermark(space) || space.used_bytes >= live_limit / 2;
-      live_bytes = is_needed ? live_bytes : 0;
+      if (!is_needed) {
+        live_bytes = 0;
+        sum = LiveDataSum();
+      }
       if (!is_needed || (!is_outdated && round % kRoundsPerRoutineSum != 0)) {
         continue;
       }
     }
-    if (const auto responses =
-            co_await call_every_shard(context, methods::kGetShardStatistics, request)) {
+    const auto results =
+        co_await collect_shard_results(context, methods::kGetShardStatistics, request);
+    if (const std::optional<uint64_t> total_bytes = sum.record_round(
+            results, to_data_bytes(sum_used_bytes(context.cluster.get_storage_nodes())))) {
       summed_used_bytes = space.used_bytes;
-      live_bytes = 0;
-      for (const proto::ShardStatistics& statistics : *responses) {
-        live_bytes += statistics.stored_bytes() - statistics.dead_bytes();
-      }
+      live_bytes = *total_bytes;
     }
   }
 }

@@ -27,7 +27,11 @@ Task<Status> MapLookup::finish_search() {
     if (is_finished) {
       co_return Status();
     }
-    CO_RETURN_IF_ERROR(co_await load_missing_part());
+    Task<Status> load = load_missing_part();
+    if (stage_ == Stage::kParent || (view_ != root_view_ && !range_)) {
+      load = root_view_->run_until_flattened(*view_, std::move(load));
+    }
+    CO_RETURN_IF_ERROR(co_await load);
   }
 }
 

@@ -15,7 +15,11 @@ class MapLookup {
   MapLookup(MapView& view, BlockInterval blocks)
       : MapLookup(view, blocks, view.get_context().unreadable_pages) {}
   MapLookup(MapView& view, BlockInterval blocks, UnreadablePages unreadable_pages)
-      : view_(&view), unreadable_pages_(unreadable_pages), blocks_(blocks), gap_(blocks) {}
+      : root_view_(&view),
+        view_(&view),
+        unreadable_pages_(unreadable_pages),
+        blocks_(blocks),
+        gap_(blocks) {}
 
   // Continues as far as the metadata in memory allows, and returns whether the lookup has finished.
   Result<bool> search_memory();
@@ -38,6 +42,7 @@ class MapLookup {
   Status add_run_locations();
   void merge_older_locations();
 
+  MapView* root_view_;
   MapView* view_;  // The map or the ancestor that is being searched.
   UnreadablePages unreadable_pages_;
   uint32_t ancestor_depth_ = 0;

@@ -16,6 +16,7 @@ namespace {
 constexpr Version kHeadVersion(std::numeric_limits<uint64_t>::max());
 constexpr Backoff kRetryBackoff{.min_delay = 10ms, .max_delay = 250ms};
 constexpr ptrdiff_t kLossConfirmationCount = 4;
+constexpr Duration kFlatteningCheckInterval = 500ms;
 
 std::optional<MapReference> get_parent(const proto::MapHeader& header) {
   return header.has_parent() ? std::optional(from_proto(header.parent())) : std::nullopt;
@@ -120,10 +121,7 @@ void MapView::observe_edit_count(uint64_t edit_count) {
 Task<Status> MapView::observe_flattening() {
   for (MapView* view = this; view != nullptr && view->parent_reference_;
        view = view->get_loaded_parent()) {
-    Result<proto::MapHeader> header = co_await view->load_header();
-    if (header && !view->has_same_parent(*header)) {
-      header = co_await view->load_root();
-    }
+    const Result<proto::MapHeader> header = co_await view->reload_if_flattened();
     if (view != this && has_error(header, ErrorCode::kNotFound)) {
       break;  // A flattening has just released this ancestor.
     }
@@ -352,6 +350,60 @@ void MapView::cache_range(uint64_t range_index, std::shared_ptr<const Range> ran
   context_.resize_page_cache();
 }
 
+// No view is told of its flattening, and the shard of a former parent may be down. A deadline would
+// instead make the reads of a slow shard fail at every attempt.
+template <typename T>
+Task<T> MapView::run_until_flattened(const MapView& ancestor, Task<T> load) {
+  std::vector<std::pair<MapView*, MapReference>> links;  // Each view and its parent.
+  bool has_ancestor = false;
+  for (MapView* view = this; view != nullptr; view = view->get_loaded_parent()) {
+    has_ancestor |= view == &ancestor;
+    if (view->parent_reference_) {
+      links.emplace_back(view, *view->parent_reference_);
+    }
+  }
+  std::optional<T> result;
+  if (has_ancestor) {
+    TaskScope tasks;
+    tasks.spawn(store_result(std::move(load), result));
+    if (!result) {
+      for (const auto& [view, parent] : links) {
+        tasks.spawn(view->wait_for_flattening(parent));
+      }
+      co_await tasks.wait_for_next();
+    }
+  }
+  if (!result) {
+    co_return make_error(ErrorCode::kUnavailable, "map {}.{} or an ancestor has been flattened",
+                         reference_.shard, reference_.map);
+  }
+  co_return *std::move(result);
+}
+
+template Task<Status> MapView::run_until_flattened(const MapView&, Task<Status>);
+
+// Also resumes if the map is gone, which prepare_retry() then handles. All waiters share the
+// checks.
+Task<> MapView::wait_for_flattening(MapReference parent) {
+  do {
+    co_await sleep_for(kFlatteningCheckInterval);
+    if (get_time() >= next_flattening_check_time_) {
+      next_flattening_check_time_ = get_time() + kFlatteningCheckInterval;
+      if (!co_await reload_if_flattened()) {
+        co_return;
+      }
+    }
+  } while (parent_reference_ == parent);
+}
+
+Task<Result<proto::MapHeader>> MapView::reload_if_flattened() {
+  Result<proto::MapHeader> header = co_await load_header();
+  if (header && !has_same_parent(*header)) {
+    header = co_await load_root();
+  }
+  co_return header;
+}
+
 // A location that an edit has replaced fails as lost data does. Data is only reported as lost if an
 // attempt fails while no edit changes this map or its ancestors, or, because a busy map always
 // changes, if several attempts on reloaded maps find one object lost at the same placement.
@@ -367,7 +419,15 @@ Task<Status> MapView::prepare_retry(Attempts& attempts, Error error) {
   std::vector<uint64_t> edit_counts;
   bool is_converged = true;
   for (MapView* view = this; view != nullptr; view = view->get_loaded_parent()) {
-    const Result<proto::MapHeader> header = co_await view->load_root();
+    Task<Result<proto::MapHeader>> load = view->load_root();
+    if (view != this) {
+      load = run_until_flattened(*view, std::move(load));
+    }
+    const Result<proto::MapHeader> header = co_await load;
+    if (view != this && has_error(header, ErrorCode::kUnavailable)) {
+      attempts.converged_edit_counts.clear();
+      co_return Status();
+    }
     if (view != this && has_error(header, ErrorCode::kNotFound)) {
       break;  // A flattening has just released this ancestor, as the next attempt will see.
     }

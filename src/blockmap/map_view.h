@@ -93,6 +93,12 @@ class MapView : public std::enable_shared_from_this<MapView> {
   void cache_range(uint64_t range_index, std::shared_ptr<const Range> range,
                    const proto::MapHeader& header);
   void invalidate_cached_ranges() { ++cache_generation_; }
+  // Runs `load`, which calls the shard of `ancestor` or of its parent. `ancestor` may be this view.
+  // Cancels `load` and fails with kUnavailable once any view of the chain has another parent.
+  template <typename T>
+  Task<T> run_until_flattened(const MapView& ancestor, Task<T> load);
+  Task<> wait_for_flattening(MapReference parent);
+  Task<Result<proto::MapHeader>> reload_if_flattened();
   Task<Status> prepare_retry(Attempts& attempts, Error error);
 
   MapContext& context_;
@@ -121,6 +127,7 @@ class MapView : public std::enable_shared_from_this<MapView> {
   // A flattening removes or replaces it. Each cached range is from the same side of that edit:
   // before it, a range lacks the inherited blocks, and after it, it may lack zero entries.
   std::optional<MapReference> parent_reference_;
+  Instant next_flattening_check_time_;
   std::shared_ptr<MapView> parent_;                       // Null until it is loaded.
   std::vector<std::shared_ptr<MapView>> former_parents_;  // For the reads in progress.
 };

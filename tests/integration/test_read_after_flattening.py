@@ -4,15 +4,13 @@ import pytest
 
 from harness.client import BLOCK_SIZE, Client, assert_same_data, generate_data
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER, get_outcome
 from soak.support import add_second_shard, run_shard_nodes
 
 READ_TIMEOUT_SECONDS = 20
 
 
-@pytest.mark.parametrize("reopens_volume", [
-    pytest.param(False, marks=expect_failure("the gateway's view keeps the former parent")), True])
+@pytest.mark.parametrize("reopens_volume", [False, True])
 def test_flattened_clone_needs_no_shard_of_its_former_parent(start_cluster, reopens_volume):
     cluster = start_cluster(**SMALL_CLUSTER)
     cluster.run("volume", "create", "first", "--size", MIB)
@@ -36,5 +34,5 @@ def test_flattened_clone_needs_no_shard_of_its_former_parent(start_cluster, reop
     cookie, actual = client.begin_read(0, MIB)
 
     outcome = get_outcome(client, cookie, READ_TIMEOUT_SECONDS if not reopens_volume else 300)
-    check_promise(outcome == "ok", f"a read of the flattened clone ended with '{outcome}'")
+    assert outcome == "ok", f"a read of the flattened clone ended with '{outcome}'"
     assert_same_data(bytes(actual), data)

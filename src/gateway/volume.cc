@@ -86,8 +86,10 @@ Task<Result<proto::OpenAttachmentResponse>> Volume::refresh_description() {
   co_return description_;
 }
 
-bool Volume::is_readable() const {
-  return !failure_ && lease_ && !lease_->is_ended && lease_->session->get_session().has_lease();
+bool Volume::is_readable() const { return !failure_ && lease_ && !lease_->is_ended; }
+
+bool Volume::has_read_lease() const {
+  return is_readable() && lease_->session->get_session().has_lease();
 }
 
 Task<Result<BufferChain>> Volume::read_blocks(uint64_t first_block, uint64_t end_block) {
@@ -216,22 +218,17 @@ Task<Result<T>> Volume::read_view(Task<Result<T>> (MapView::*read)(uint64_t, uin
       }
     }
     CO_ASSIGN_OR_RETURN(const std::shared_ptr<AttachmentLease> lease, co_await wait_for_lease());
-    if (!is_readable()) {
-      co_await lease->session->wait_for_renewal();
-      continue;
-    }
     Result<T> result = co_await (*lease->view.*read)(first_block, end_block);
     if (has_error(result, ErrorCode::kFenced)) {
       lease->end();
-    } else if (has_error(result, ErrorCode::kNotFound)) {
-      // A move drops a map without entries when it revokes the lease.
+    } else if (!result) {
+      // The error may only mean that the volume has been moved, or detached and deleted.
       const uint64_t number = lease->session->request_confirmation();
       while (!lease->is_ended && !lease->session->is_confirmation_finished(number)) {
         co_await lease->session->wait_for_confirmation();
       }
     }
-    // Without a read lease, an error may only mean that the volume has been detached and deleted.
-    if (result || (!lease->is_ended && lease->session->get_session().has_lease())) {
+    if (result || !lease->is_ended) {
       co_return result;
     }
   }

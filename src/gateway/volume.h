@@ -74,9 +74,11 @@ class Volume {
   uint64_t get_ownership_notification_count() const { return ownership_notification_count_; }
   Task<> wait_for_ownership_notification(uint64_t known_count);
 
-  // Whether a request that has arrived may read the view of get_lease(). A read lease that is still
-  // valid shows that no other gateway has written yet.
+  // Whether a request may read the view of get_lease(). Its reply needs an EpochConfirmation.
   bool is_readable() const;
+
+  // Whether the volume is readable, and its shard has recently renewed the session.
+  bool has_read_lease() const;
 
   const GatewayGroupOptions& get_group() const { return context_->options.group; }
 

@@ -77,7 +77,7 @@ std::optional<nbd::Route> VolumeDevice::get_route() const {
 
 bool VolumeDevice::is_isolated() const {
   return can_client_fail_over_ &&
-         (!open_volume_->volume.is_readable() || open_volume_->is_storage_isolated);
+         (!open_volume_->volume.has_read_lease() || open_volume_->is_storage_isolated);
 }
 
 Task<Status> VolumeDevice::begin_transmission(const nbd::Handshake& handshake) {
@@ -239,6 +239,7 @@ Task<Status> VolumeDevice::open_dirty_bitmap(std::string name) {
 Task<Result<std::vector<nbd::DirtyExtent>>> VolumeDevice::get_dirty_extents(uint64_t offset,
                                                                             uint64_t length) {
   co_await yield_to_foreground();
+  co_await confirm_epoch(open_volume_->volume);
   // The lookup fails once the attachment is revoked.
   CO_RETURN_IF_ERROR(co_await open_volume_->volume.find_locations(0, 1));
   CO_RETURN_IF_ERROR(open_volume_->volume.check_not_revoked(connection_->instance.client));

@@ -36,12 +36,21 @@ class EpochConfirmationTest : public GatewayFixture {
     if (is_query) {
       ++query_counts[message.server_host];
     }
-    if ((is_query && (holds_queries || silent_hosts.contains(message.server_host))) ||
-        (is_barrier && holds_barriers)) {
+    if (const bool is_renewal = message.method_id == methods::kRenewSession.id;
+        !message.is_request && (is_renewal || message.method_id == methods::kConfirmSession.id) &&
+        reply_delay > 0s) {
+      cluster->get_client().spawn(deliver_later(message, reply_delay));
+    } else if ((is_query && (holds_queries || silent_hosts.contains(message.server_host))) ||
+               (is_barrier && holds_barriers)) {
       held_messages.push_back(message);
     } else {
       message.deliver();
     }
+  }
+
+  static Task<> deliver_later(InterceptedMessage message, Duration delay) {
+    co_await sleep_for(delay);
+    message.deliver();
   }
 
   // Resets the counts first.
@@ -66,6 +75,7 @@ class EpochConfirmationTest : public GatewayFixture {
   std::string leader;
   std::map<std::string, size_t> query_counts;  // By replica.
   size_t barrier_count = 0;
+  Duration reply_delay{};  // Of renewals and confirmations.
   bool holds_queries = false;
   bool holds_barriers = false;
   std::set<std::string> silent_hosts;  // The queries to these are held.
@@ -142,6 +152,18 @@ TEST_F(EpochConfirmationTest, ThreeSilentFollowersAreReplaced) {
   run_for(200ms);
   read_repeatedly();
   expect_one_round_trip_for_each_read();
+}
+
+TEST_F(EpochConfirmationTest, ShardThatIsSlowerThanTheReadLeaseOnlyDelaysReads) {
+  nbd::Client& snapshot_client = connect(create_and_attach_snapshot("first"));
+  reply_delay = 760ms;
+  run_for(5s);
+  for (nbd::Client* reader : {client, &snapshot_client}) {
+    const Reply& reply = start_request(*reader, nbd::Command::kRead, 0, kBlockSize);
+    run_for(4 * reply_delay);
+    ASSERT_TRUE(reply && *reply);
+    EXPECT_EQ(to_string_view((*reply)->get_bytes()), make_block('a'));
+  }
 }
 
 // As with a leader of release 0.3.0, or one that the gateway cannot reach.

@@ -78,6 +78,26 @@ TEST_F(StoppedClockTest, AResumedGatewayReportsNoStaleHole) {
   EXPECT_FALSE(holes.value());
 }
 
+TEST_F(StoppedClockTest, AResumedGatewayServesNoBitmapOfADetachedSnapshot) {
+  start_cluster();
+  create_and_attach_snapshot("base");
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+  const nbd::Uri uri = create_and_attach_snapshot("target");
+  Process& client = cluster->get_client();
+  Stream& stream = *client.create<std::unique_ptr<Stream>>(
+      run(simulation::connect_for_block_status(client.get_runtime().network, uri,
+                                               "qemu:dirty-bitmap:base"))
+          .value());
+  ASSERT_TRUE(run(simulation::query_holes(stream, {0, 1})));
+  pause_gateway();
+  ASSERT_TRUE(run(management::detach_snapshots(cluster->make_context(), {{kVolume, "target"}})));
+  auto& reply = client.create<std::optional<Result<std::vector<simulation::CellRange>>>>();
+  client.spawn(store_result(simulation::query_holes(stream, {0, 1}), reply));
+  resume_gateway();
+  cluster->run_until([&] { return reply.has_value(); }, 60s);
+  EXPECT_FALSE(reply.value());
+}
+
 // The shard's leader is paused together with the gateway, and also with its clock.
 class StoppedLeaderClockTest : public StoppedClockTest {
  protected:

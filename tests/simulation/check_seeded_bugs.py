@@ -45,11 +45,8 @@ BUGS = [
         "CO_RETURN_IF_ERROR(co_await space_.get_disk().sync());", ""),
     Bug("no-epoch-check", "metadata/shard/commit_command.cc",
         "map.epoch != commit.epoch || map.holder != request.get_header().session", "false"),
-    # No seed stops a clock, so either the lease or the confirmation prevents a stale read.
-    Bug("no-read-fencing", "gateway/volume.cc",
-        " && lease_->session->get_session().has_lease()", ""),
     Bug("no-read-fencing", "gateway/epoch_confirmation.cc",
-        "number_ = lease_->session->request_confirmation();", ""),
+        "number_(lease_->session->request_confirmation())", "number_(0)"),
     Bug("delete-above-watermark", "metadata/shard/shard_state.cc",
         "!references.find_object(fragment) &&\n         is_past_watermark(fragment.object)",
         "!references.find_object(fragment)"),

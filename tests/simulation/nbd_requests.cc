@@ -23,7 +23,7 @@ std::string encode_string(std::string_view text) {
 }
 
 // Returns the client's whole part of a negotiation. nbd::Client has no structured replies.
-std::string encode_negotiation(std::string_view export_name) {
+std::string encode_negotiation(std::string_view export_name, std::string_view context_name) {
   std::string output;
   const auto append_option = [&](nbd::Option option, std::string_view body) {
     append_record(output, nbd::OptionHeader{.option = std::to_underlying(option),
@@ -34,8 +34,7 @@ std::string encode_negotiation(std::string_view export_name) {
   append_option(nbd::Option::kStructuredReply, {});
   std::string contexts = encode_string(export_name);
   append_record(contexts, nbd::BigUint32(1));
-  append_option(nbd::Option::kSetMetaContext,
-                contexts + encode_string(nbd::kAllocationContextName));
+  append_option(nbd::Option::kSetMetaContext, contexts + encode_string(context_name));
   append_option(nbd::Option::kGo, encode_string(export_name) + std::string(2, '\0'));
   return output;
 }
@@ -75,9 +74,10 @@ ClientId parse_client_number(const nbd::Uri& uri) {
   return get_client_number(parse_export_name(uri.export_name).value().client);
 }
 
-Task<Result<std::unique_ptr<Stream>>> connect_for_block_status(Network& network, nbd::Uri uri) {
+Task<Result<std::unique_ptr<Stream>>> connect_for_block_status(Network& network, nbd::Uri uri,
+                                                               std::string_view context_name) {
   CO_ASSIGN_OR_RETURN(auto stream, co_await network.connect(uri.address));
-  stream->write(Buffer::copy_from(to_bytes(encode_negotiation(uri.export_name))));
+  stream->write(Buffer::copy_from(to_bytes(encode_negotiation(uri.export_name, context_name))));
   CO_RETURN_IF_ERROR(co_await skip_negotiation(*stream));
   co_return stream;
 }

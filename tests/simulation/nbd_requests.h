@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "nbd/client.h"
+#include "nbd/wire.h"
 #include "protocol/export_name.h"
 #include "simulation/cell_data.h"
 
@@ -37,7 +38,8 @@ Task<Result<CellValues>> read_export(Network& network, nbd::Uri uri, uint32_t ce
 Task<Result<std::vector<CellRange>>> find_holes(Network& network, nbd::Uri uri, CellRange range);
 
 // The two steps of find_holes(), without retries.
-Task<Result<std::unique_ptr<Stream>>> connect_for_block_status(Network& network, nbd::Uri uri);
+Task<Result<std::unique_ptr<Stream>>> connect_for_block_status(
+    Network& network, nbd::Uri uri, std::string_view context_name = nbd::kAllocationContextName);
 Task<Result<std::vector<CellRange>>> query_holes(Stream& stream, CellRange range);
 
 }  // namespace caldera::simulation

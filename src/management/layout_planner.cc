@@ -16,6 +16,11 @@ LayoutPlanner::Voters remove_voter(LayoutPlanner::Voters voters, const std::stri
   return voters;
 }
 
+LayoutPlanner::Voters add_voter(LayoutPlanner::Voters voters, const std::string& address) {
+  voters.push_back(address);
+  return voters;
+}
+
 }  // namespace
 
 LayoutPlanner::LayoutPlanner(const std::vector<MetadataNode>& nodes, std::vector<Voters> groups)
@@ -39,6 +44,14 @@ size_t LayoutPlanner::get_rack_limit(const Voters& voters, size_t voter_count) c
   return limit;
 }
 
+bool LayoutPlanner::tolerates_rack_failure(const Voters& voters) const {
+  Voters running = voters;
+  std::erase_if(running, [&](const std::string& voter) { return !nodes_.at(voter).is_up; });
+  return !running.empty() && std::ranges::all_of(running, [&](const std::string& voter) {
+    return running.size() - count_in_rack(running, nodes_.at(voter).rack) > voters.size() / 2;
+  });
+}
+
 std::map<std::string, size_t> LayoutPlanner::count_replicas() const {
   std::map<std::string, size_t> counts;
   for (const auto& [address, node] : nodes_) {
@@ -54,7 +67,7 @@ std::map<std::string, size_t> LayoutPlanner::count_replicas() const {
 
 Status LayoutPlanner::check_candidate(size_t group, const Voters& voters,
                                       const std::string& address, size_t voter_count,
-                                      size_t rack_limit) const {
+                                      size_t rack_limit, const std::string& source) const {
   const MetadataNode& node = nodes_.at(address);
   if (!node.is_up) {
     return make_error(ErrorCode::kConflict, "metadata node '{}' is down", node.name);
@@ -78,19 +91,27 @@ Status LayoutPlanner::check_candidate(size_t group, const Voters& voters,
                       "would stop the group",
                       node.name, node.rack, rack_limit + 1, voter_count, format_group(group));
   }
+  if (!source.empty() && tolerates_rack_failure(add_voter(voters, source)) &&
+      !tolerates_rack_failure(add_voter(voters, address))) {
+    return make_error(ErrorCode::kConflict,
+                      "with '{}', the loss of rack '{}' would stop {}, because other replicas are "
+                      "down: start or replace those first",
+                      node.name, node.rack, format_group(group));
+  }
   return {};
 }
 
 Result<std::string> LayoutPlanner::select_node(size_t group, const Voters& voters,
                                                size_t voter_count, size_t rack_limit,
-                                               const std::string& excluded_address) const {
+                                               const std::string& source) const {
   std::optional<std::tuple<bool, size_t, size_t, std::string>> best;
   std::string reason = "start another metadata node";
   for (const auto& [address, replica_count] : count_replicas()) {
-    if (address == excluded_address || std::ranges::count(voters, address) != 0) {
+    if (address == source || std::ranges::count(voters, address) != 0) {
       continue;
     }
-    if (const Status status = check_candidate(group, voters, address, voter_count, rack_limit);
+    if (const Status status =
+            check_candidate(group, voters, address, voter_count, rack_limit, source);
         !status) {
       reason = status.error().message;
       continue;
@@ -118,7 +139,8 @@ Status LayoutPlanner::move_replicas(const std::string& source,
     const size_t rack_limit = get_rack_limit(voters, voters.size());
     const Voters others = remove_voter(voters, source);
     if (destination) {
-      RETURN_IF_ERROR(check_candidate(group, others, *destination, voters.size(), rack_limit));
+      RETURN_IF_ERROR(
+          check_candidate(group, others, *destination, voters.size(), rack_limit, source));
       *position = *destination;
     } else {
       ASSIGN_OR_RETURN(*position, select_node(group, others, voters.size(), rack_limit, source));
@@ -175,7 +197,7 @@ bool LayoutPlanner::move_one_replica() {
         }
         const size_t rack_count = count_in_rack(others, nodes_.at(destination).rack);
         if ((source_count > count + best_difference || rack_count < best_rack_count) &&
-            check_candidate(group, others, destination, voters.size(), rack_limit)) {
+            check_candidate(group, others, destination, voters.size(), rack_limit, source)) {
           best_difference = source_count - count;
           best_rack_count = rack_count;
           best_move = {&source, destination};

@@ -56,15 +56,16 @@ class LayoutPlanner {
 
  private:
   // Whether `address` may join `voters`, in a group that is to have `voter_count` voters and at
-  // most `rack_limit` of them in one rack.
+  // most `rack_limit` of them in one rack. `source` is the voter that it replaces, or empty.
   Status check_candidate(size_t group, const Voters& voters, const std::string& address,
-                         size_t voter_count, size_t rack_limit) const;
+                         size_t voter_count, size_t rack_limit, const std::string& source) const;
+  // Whether the voters that are up keep a quorum without any one rack.
+  bool tolerates_rack_failure(const Voters& voters) const;
   size_t get_rack_limit(const Voters& voters, size_t voter_count) const;
   size_t count_in_rack(const Voters& voters, const std::string& rack) const;
   std::map<std::string, size_t> count_replicas() const;
   Result<std::string> select_node(size_t group, const Voters& voters, size_t voter_count,
-                                  size_t rack_limit,
-                                  const std::string& excluded_address = "") const;
+                                  size_t rack_limit, const std::string& source = "") const;
   Status fill_group(size_t group, size_t voter_count);
   void remove_surplus_replicas();
   bool move_one_replica();

@@ -55,6 +55,21 @@ TEST(LayoutPlannerTest, RebalanceKeepsReplicasInDistinctRacks) {
   EXPECT_THAT(racks, SizeIs(7));
 }
 
+TEST(LayoutPlannerTest, MoveKeepsTheRackToleranceOfTheRunningReplicas) {
+  // The racks have 2, 2, 2 and 1 replicas, and the spare node n8 is in the first.
+  std::vector<MetadataNode> nodes = make_nodes(9, 4);
+  nodes.erase(nodes.begin() + 7);
+  const auto move_replica = [&](const std::string& source, std::optional<std::string> destination) {
+    return LayoutPlanner(nodes, {make_names("n", 7)}).move_replicas(source, destination);
+  };
+  EXPECT_TRUE(move_replica("n3", "n8"));
+  nodes[1].is_up = false;
+  EXPECT_TRUE(has_error(move_replica("n3", "n8"), ErrorCode::kConflict));
+  EXPECT_TRUE(has_error(move_replica("n3", std::nullopt), ErrorCode::kConflict));
+  EXPECT_TRUE(move_replica("n0", "n8"));
+  EXPECT_TRUE(move_replica("n1", "n8"));
+}
+
 TEST(LayoutPlannerTest, RebalanceRemovesTheSurplusReplicasOfASecondRecovery) {
   std::vector<MetadataNode> nodes = make_nodes(14, 7);
   nodes.back().is_up = false;

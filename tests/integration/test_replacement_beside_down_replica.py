@@ -2,12 +2,10 @@
 
 from harness.client import Client
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER, try_write
 from harness.waiting import wait_until
 
 
-@expect_failure("the rack check of a replica move counts replicas that are down")
 def test_replacement_keeps_rack_tolerance_while_a_replica_is_down(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER | {"metadata_nodes": 8})
     cluster.stop_all()
@@ -32,4 +30,4 @@ def test_replacement_keeps_rack_tolerance_while_a_replica_is_down(start_cluster)
     cluster.kill_nodes("metadata-0", "metadata-1", "metadata-7")
 
     outcome = try_write(client, 5)
-    check_promise(outcome == "ok", f"a write without metadata-rack-a has the outcome {outcome}")
+    assert outcome == "ok", f"a write without metadata-rack-a has the outcome {outcome}"

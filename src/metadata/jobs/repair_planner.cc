@@ -96,8 +96,10 @@ void RepairPlanner::charge_budget(const Chunk& chunk, FragmentMask targets) {
   const std::chrono::duration<double> cost(
       static_cast<double>(byte_count) /
       (share * static_cast<double>(options_.cluster_repair_bytes_per_second)));
-  budget_time_ =
-      std::max(budget_time_, get_time() - kBudgetBurstTime) + std::chrono::ceil<Duration>(cost);
+  // Urgent jobs do not wait for the budget, so their costs overlap instead of accumulating.
+  const Instant now = get_time();
+  const Instant start_time = std::clamp(budget_time_, now - kBudgetBurstTime, now);
+  budget_time_ = std::max(budget_time_, start_time + std::chrono::ceil<Duration>(cost));
 }
 
 HashSet<NodeId> RepairPlanner::find_unhealthy_nodes() const {

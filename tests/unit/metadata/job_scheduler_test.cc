@@ -379,6 +379,23 @@ TEST_F(JobSchedulerTest, BudgetPacesOnlyTheChunksThatLackOneFragment) {
   EXPECT_FALSE(poll_job(1s));
 }
 
+TEST_F(JobSchedulerTest, UrgentRepairsDelayLaterOnesByTheCostOfOneJob) {
+  constexpr int kUrgentChunkCount = 5;
+  options.cluster_repair_bytes_per_second = 1000 * kBlockSize;  // One fragment each second.
+  for (int index = 0; index <= kUrgentChunkCount; ++index) {
+    add_run(1, 8000, /*missing=*/index < kUrgentChunkCount ? 0b11 : 0b1, /*range_index=*/index);
+  }
+  for (auto& [id, node] : nodes) {  // The shard then has the whole budget.
+    node.info.mutable_space()->set_used_bytes(kBlockSize);
+  }
+  for (int index = 0; index < kUrgentChunkCount; ++index) {
+    ASSERT_EQ(poll_job().value().repair().fragments(), 0b11);
+  }
+  EXPECT_FALSE(poll_job());
+  EXPECT_FALSE(poll_job(1s));
+  EXPECT_TRUE(poll_job(1200ms));
+}
+
 TEST_F(JobSchedulerTest, MaintenanceDefersRepairOfItsNodesOnly) {
   add_run(1);
   nodes[get_node(13)].info.set_is_up(true);

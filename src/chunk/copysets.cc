@@ -6,6 +6,7 @@
 #include <ranges>
 #include <set>
 #include <tuple>
+#include <utility>
 
 #include "base/assert.h"
 #include "base/bytes.h"
@@ -50,12 +51,14 @@ class CopysetBuilder {
   // Adopts the nodes of `copysets` that are members, and on distinct hosts.
   CopysetBuilder(std::span<const CopysetMember> members, std::vector<Copyset> copysets)
       : copysets_(std::move(copysets)) {
-    HashSet<uint32_t> racks;
+    HashMap<uint32_t, HashSet<HostDomain>> hosts_by_rack;
     for (const CopysetMember& member : members) {
       entries_[member.location.node] = {member.location, compute_stride(member.capacity_bytes)};
-      racks.insert(member.location.rack_index);
+      hosts_by_rack[member.location.rack_index].insert(member.location.host);
     }
-    rack_count_ = racks.size();
+    for (const auto& [rack_index, hosts] : hosts_by_rack) {
+      host_counts_[rack_index] = hosts.size();
+    }
     for (Copyset& copyset : copysets_) {
       const SpreadSelection selection = make_selection(copyset);
       copyset.clear();
@@ -69,10 +72,16 @@ class CopysetBuilder {
     }
   }
 
+  // An uneven copyset also has vacancies: racks may have been added or renamed since it was filled.
   void fill_vacancies() {
     for (Copyset& copyset : copysets_) {
-      if (copyset.size() < kCopysetSize) {
-        fill_copyset(copyset);
+      if (copyset.size() < kCopysetSize || !is_evenly_spread(copyset)) {
+        for (const NodeId node : std::exchange(copyset, select_nodes(copyset))) {
+          add_memberships(node, -1);
+        }
+        for (const NodeId node : copyset) {
+          add_memberships(node, 1);
+        }
       }
     }
   }
@@ -102,6 +111,21 @@ class CopysetBuilder {
     return selection;
   }
 
+  // Whether no rack with an unused host has two members fewer than another rack.
+  bool is_evenly_spread(const Copyset& copyset) const {
+    HashMap<uint32_t, size_t> member_counts;
+    size_t max_count = 0;
+    for (const NodeId node : copyset) {
+      max_count = std::max(max_count, ++member_counts[entries_.at(node).location.rack_index]);
+    }
+    return max_count < 2 ||
+           std::ranges::all_of(
+               host_counts_,
+               [&](const auto& entry) {
+                 return member_counts[entry.first] >= std::min(entry.second, max_count - 1);
+               });
+  }
+
   void add_memberships(NodeId node, int count) {
     QueueEntry& entry = entries_.at(node);
     queue_.erase(entry);
@@ -109,20 +133,24 @@ class CopysetBuilder {
     queue_.insert(entry);
   }
 
-  void fill_copyset(Copyset& copyset) {
-    SpreadSelection selection = make_selection(copyset);
+  Copyset select_nodes(const Copyset& preferred_nodes) const {
+    SpreadSelection selection(kCopysetSize);
     for (size_t rack_limit = 1; rack_limit <= kCopysetSize; ++rack_limit) {
+      for (const NodeId node : preferred_nodes) {
+        selection.try_add(entries_.at(node).location, rack_limit);
+      }
       // A pass ends once every rack is at the limit, so it rarely reads far into the queue.
-      const size_t max_size = std::min(kCopysetSize, rack_limit * rack_count_);
+      const size_t max_size = std::min(kCopysetSize, rack_limit * host_counts_.size());
       for (auto entry = queue_.begin();
            entry != queue_.end() && selection.get_nodes().size() < max_size; ++entry) {
         selection.try_add(entry->location, rack_limit);
       }
     }
-    for (const NodeLocation& location : selection.get_nodes() | std::views::drop(copyset.size())) {
+    Copyset copyset;
+    for (const NodeLocation& location : selection.get_nodes()) {
       copyset.push_back(location.node);
-      add_memberships(location.node, 1);
     }
+    return copyset;
   }
 
   // A replacement leaves both nodes below the load that the replaced one had, so they end. It never
@@ -157,7 +185,7 @@ class CopysetBuilder {
   std::vector<Copyset> copysets_;
   HashMap<NodeId, QueueEntry> entries_;
   std::set<QueueEntry> queue_;
-  size_t rack_count_ = 0;
+  HashMap<uint32_t, size_t> host_counts_;  // By rack index.
 };
 
 }  // namespace

@@ -38,10 +38,10 @@ std::vector<Copyset> derive_copysets(std::span<const CopysetMember> members);
 // A cluster with at most this many active nodes stores no copysets.
 inline constexpr size_t kMaxNodeCountWithoutStoredCopysets = 64;
 
-// Returns `stored` with as few changes as `members` require: it replaces the nodes that are gone,
-// adds copysets for a cluster that has grown, and gives new nodes their share by single
-// replacements. Without `stored`, or in a small cluster, it equals derive_copysets(). Repeated
-// calls reach a fixed point, usually with the first.
+// Returns `stored` with as few changes as `members` require: it replaces the nodes that are gone
+// or that make the spread over racks uneven, adds copysets for a cluster that has grown, and gives
+// new nodes their share by single replacements. Without `stored`, or in a small cluster, it equals
+// derive_copysets(). Repeated calls reach a fixed point, usually with the first.
 std::vector<Copyset> adapt_copysets(std::span<const Copyset> stored,
                                     std::span<const CopysetMember> members);
 

@@ -126,6 +126,25 @@ TEST(CopysetsTest, NewRacksGetTheirShareBySingleReplacements) {
   EXPECT_EQ(count_new_memberships(adapted, adapt_copysets(adapted, members)), 0);
 }
 
+TEST(CopysetsTest, StoredCopysetsAreSpreadOverLaterRacks) {
+  const std::vector<CopysetMember> members = make_members(80, 16);
+  for (const uint32_t previous_rack_count : {1, 4, 80}) {
+    const std::vector<Copyset> stored = derive_copysets(make_members(80, previous_rack_count));
+
+    const std::vector<Copyset> adapted = adapt_copysets(stored, members);
+
+    expect_spread_and_balanced(adapted, members);
+    EXPECT_EQ(adapt_copysets(adapted, members), adapted);
+  }
+}
+
+TEST(CopysetsTest, RackWithOneHostChangesNoStoredCopyset) {
+  std::vector<CopysetMember> members = make_members(80, 4);
+  members.front().location.rack_index = 4;
+  const std::vector<Copyset> stored = adapt_copysets(derive_copysets(members), members);
+  EXPECT_EQ(adapt_copysets(stored, members), stored);
+}
+
 TEST(CopysetsTest, RemovedRacksLeaveNoVacancies) {
   const std::vector<Copyset> stored = derive_copysets(make_server_members(600));
   const std::vector<CopysetMember> members = make_server_members(480);

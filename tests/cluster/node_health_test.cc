@@ -9,8 +9,10 @@ namespace caldera {
 namespace {
 
 using management::Health;
+using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::Not;
 
 class NodeHealthTest : public FaultFixture {
  protected:
@@ -36,6 +38,23 @@ TEST_F(NodeHealthTest, StatusReportsAHungStorageDisk) {
   EXPECT_NE(get_status().health, Health::kOk);
   EXPECT_EQ(get_counter("log.storage_node_is_down"), 1);
   EXPECT_EQ(get_status().degraded_chunk_count, 0);
+}
+
+TEST_F(NodeHealthTest, ReturnOfFourNodesIsNoLoss) {
+  start_with_data({.storage_node_count = kFragmentCount});
+  for (int round = 0; round < 3; ++round) {
+    for (size_t index = 0; index < 4; ++index) {
+      get_process(NodeRole::kStorage, index).pause();
+    }
+    run_for(6s + round * 300ms);
+    for (size_t index = 0; index < 4; ++index) {
+      get_process(NodeRole::kStorage, index).resume();
+    }
+    for (int sample = 0; sample < 100; ++sample) {
+      run_for(50ms);
+      ASSERT_THAT(get_status().problems, Not(Contains(HasSubstr("Data may be lost"))));
+    }
+  }
 }
 
 TEST_F(NodeHealthTest, StatusReportsAHungDiskOfAShardLeader) {

@@ -28,6 +28,17 @@ HashSet<NodeId> find_unavailable_nodes(const ShardState& state, const ClusterCli
   return nodes;
 }
 
+// Whether the view has a node as down that the caller, whose view may be newer, has not listed.
+bool has_unlisted_down_node(const ClusterClient& cluster,
+                            const proto::GetShardStatisticsRequest& request) {
+  const HashSet<uint32_t> down_nodes(request.down_nodes().begin(), request.down_nodes().end());
+  return std::ranges::any_of(cluster.get_storage_nodes(), [&](const auto& entry) {
+    const proto::StorageNodeInfo& info = entry.second.info;
+    return !info.is_up() && info.state() != proto::NODE_STATE_RETIRED &&
+           !down_nodes.contains(info.id());
+  });
+}
+
 // `domains` is null unless an object has several fragments on one host.
 void count_degraded_objects(std::span<const TailSegment> segments, const auto& chunks,
                             const HashSet<NodeId>& unavailable_nodes,
@@ -135,7 +146,8 @@ Task<proto::ShardStatistics> collect_statistics(const ShardState& state, Cluster
     co_return statistics;
   }
   domains.update(cluster.get_storage_nodes());
-  if (request.layout_hash() != 0 && request.layout_hash() != domains.get_layout_hash()) {
+  if (request.layout_hash() != 0 && (request.layout_hash() != domains.get_layout_hash() ||
+                                     has_unlisted_down_node(cluster, request))) {
     (void)co_await cluster.refresh_view(get_time() + kViewTimeout);
     domains.update(cluster.get_storage_nodes());
   }

@@ -1,6 +1,7 @@
 // A gateway in a paused virtual machine, whose clock does not advance.
 #include "cluster/gateway_fixture.h"
 #include "management/attachments.h"
+#include "management/snapshots.h"
 #include "protocol/confirmation_message.h"
 #include "protocol/shard_methods.h"
 #include "simulation/message_interceptor.h"
@@ -18,6 +19,14 @@ class StoppedClockTest : public GatewayFixture {
     }
     gateway.pause();
     pause_time = gateway.get_clock().get_time();
+  }
+
+  nbd::Uri attach_snapshot_at_first_gateway(const std::string& snapshot) {
+    const std::vector<management::SnapshotName> names = {{kVolume, snapshot}};
+    EXPECT_TRUE(run(management::create_snapshots(cluster->make_context(), names)));
+    const auto attachments = run(management::attach_snapshots(
+        cluster->make_context(), names, {.gateway = get_process(NodeRole::kGateway).get_name()}));
+    return nbd::parse_uri(attachments.value().front().uri).value();
   }
 
   // Pauses the first gateway, and writes 'b' to block 0 through the second.
@@ -55,7 +64,7 @@ TEST_F(StoppedClockTest, AResumedGatewayServesNoStaleRead) {
 TEST_F(StoppedClockTest, AResumedGatewayServesNoDetachedSnapshot) {
   start_cluster();
   ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
-  nbd::Client& client = connect(create_and_attach_snapshot("first"));
+  nbd::Client& client = connect(attach_snapshot_at_first_gateway("first"));
   ASSERT_EQ(read_block(client, 0), make_block('a'));
   pause_gateway();
   ASSERT_TRUE(run(management::detach_snapshots(cluster->make_context(), {{kVolume, "first"}})));
@@ -82,7 +91,7 @@ TEST_F(StoppedClockTest, AResumedGatewayServesNoBitmapOfADetachedSnapshot) {
   start_cluster();
   create_and_attach_snapshot("base");
   ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
-  const nbd::Uri uri = create_and_attach_snapshot("target");
+  const nbd::Uri uri = attach_snapshot_at_first_gateway("target");
   Process& client = cluster->get_client();
   Stream& stream = *client.create<std::unique_ptr<Stream>>(
       run(simulation::connect_for_block_status(client.get_runtime().network, uri,

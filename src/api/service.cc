@@ -89,13 +89,14 @@ Task<Result<proto::IdempotentResponse>> run_attempt(const Route& route, const Op
 }
 
 Task<HttpResponse> run_with_key(management::Context context, const Route& route,
-                                const Json& arguments, std::string key, Operation operation) {
+                                const Json& arguments, std::string key, std::string key_scope,
+                                Operation operation) {
   // nlohmann::json sorts the members, so their order in the request does not matter.
   const std::string description =
       std::string(route.operation_id) + format_json(Json(nlohmann::json(arguments)));
   const auto message = co_await management::run_idempotently(
       context, std::move(key), description,
-      std::bind_front(run_attempt, std::cref(route), std::cref(operation)));
+      std::bind_front(run_attempt, std::cref(route), std::cref(operation)), std::move(key_scope));
   if (!message) {
     co_return make_error_response(message.error());
   }
@@ -216,13 +217,16 @@ Task<HttpResponse> Service::dispatch_request(const HttpRequest& request, const G
     if (grant.volume_prefix && route.is_read_only()) {
       (*arguments)[kTokenPrefixArgument] = *grant.volume_prefix;
     }
-    co_return co_await run_operation(route, *arguments, request.idempotency_key);
+    // The scope is not the token's name, so that a retry may follow the token's replacement.
+    co_return co_await run_operation(route, *arguments, request.idempotency_key,
+                                     grant.volume_prefix.value_or(""));
   }
   co_return make_no_route_response(request, allowed_methods);
 }
 
 Task<HttpResponse> Service::run_operation(const Route& route, const Json& arguments,
-                                          std::optional<std::string> idempotency_key) {
+                                          std::optional<std::string> idempotency_key,
+                                          std::string key_scope) {
   const management::Context context{.cluster = cluster_,
                                     .deadline = get_time() + options_.operation_timeout,
                                     .last_nodes = &last_nodes_};
@@ -231,7 +235,7 @@ Task<HttpResponse> Service::run_operation(const Route& route, const Json& argume
   // The key is recorded before the wait for a slot, because it fixes what the names identify.
   if (idempotency_key && !route.is_read_only()) {
     co_return co_await run_with_key(context, route, arguments, *std::move(idempotency_key),
-                                    operation);
+                                    std::move(key_scope), operation);
   }
   co_return make_response(route, co_await operation(context));
 }

@@ -31,7 +31,8 @@ class Service {
   Task<HttpResponse> dispatch_audited_request(const HttpRequest& request, const Grant& grant);
   Task<HttpResponse> dispatch_request(const HttpRequest& request, const Grant& grant);
   Task<HttpResponse> run_operation(const Route& route, const Json& arguments,
-                                   std::optional<std::string> idempotency_key);
+                                   std::optional<std::string> idempotency_key,
+                                   std::string key_scope);
   Task<Result<Json>> run_handler(const Route& route, const Json& arguments,
                                  management::Context context);
 

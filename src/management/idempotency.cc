@@ -95,10 +95,12 @@ Task<Result<proto::IdempotentResponse>> run_attempt(Context context,
 
 Task<Result<proto::IdempotentResponse>> run_idempotently(Context context, std::string key,
                                                          std::string description,
-                                                         RepeatableOperation operation) {
+                                                         RepeatableOperation operation,
+                                                         std::string scope) {
   CO_RETURN_IF_ERROR(validate_key(key));
   proto::RecordAttemptRequest request;
   request.set_key(key);
+  request.set_scope(scope);
   request.set_fingerprint(compute_fingerprint(description));
   CO_ASSIGN_OR_RETURN(*request.mutable_attempt(), co_await reserve_request_id(context));
   // The operation runs a second time if another attempt began during the first.

@@ -17,9 +17,10 @@ using RepeatableOperation = std::function<Task<Result<proto::IdempotentResponse>
 // Returns the recorded response of `key`. If there is none yet, it runs `operation` with an Attempt
 // in its Context, and records the response. `description` is the operation with its arguments.
 // kInvalidArgument: `key` is not 1 to 128 printable ASCII characters. kConflict: it was used with
-// another `description`.
+// another `description` in the same `scope`.
 Task<Result<proto::IdempotentResponse>> run_idempotently(Context context, std::string key,
                                                          std::string description,
-                                                         RepeatableOperation operation);
+                                                         RepeatableOperation operation,
+                                                         std::string scope = {});
 
 }  // namespace caldera::management

@@ -236,14 +236,13 @@ Task<Status> wait_until_answering(Context context, NodeInfo node) {
 
 Task<Result<Names>> set_maintenance(Context context, std::span<const NodeInfo> all_nodes,
                                     FormatVersion version, const NodeSelection& selection,
-                                    Duration duration) {
+                                    Duration duration, proto::SetMaintenanceRequest request = {}) {
   using Roles = std::span<const NodeRole>;
   CO_ASSIGN_OR_RETURN(const auto nodes,
                       select_nodes(all_nodes, selection,
                                    version >= kFormatVersion4 ? Roles(kStorageAndMetadataRoles)
                                                               : Roles(kStorageRole)));
   const Names names = list_node_names(nodes);
-  proto::SetMaintenanceRequest request;
   for (const NodeInfo& node : nodes) {
     *(node.role == NodeRole::kStorage ? request.add_names() : request.add_metadata_names()) =
         node.name;
@@ -261,20 +260,26 @@ Task<Result<Names>> set_maintenance(Context context, std::span<const NodeInfo> a
   co_return names;
 }
 
+Names list_newly_reserved_names(const StopAssessment& assessment) {
+  Names names = assessment.reserved_names;
+  for (const std::string& name : assessment.previously_reserved_names) {
+    std::erase(names, name);
+  }
+  return names;
+}
+
 // Writers see a maintenance only with their next view, and may put 4 fragments of a stripe on its
 // nodes until then. This assesses the stop again afterwards. Unless it is known to be safe, it ends
-// the maintenance of those of `names` that had none in `previous_nodes`.
-Task<Status> confirm_maintenance(Context context, NodeSelection selection, Names names,
-                                 std::vector<NodeInfo> previous_nodes) {
+// the permit of `assessment`.
+Task<Status> confirm_maintenance(Context context, NodeSelection selection,
+                                 StopAssessment assessment, std::vector<NodeInfo> previous_nodes) {
   std::set<HostDomain> stopped_hosts;
   for (const NodeInfo& node : previous_nodes) {
     if (node.role == NodeRole::kStorage && node.state != NodeState::kRetired && !node.is_up) {
       stopped_hosts.insert(node.host_domain);
     }
-    if (node.maintenance_end_time) {
-      std::erase(names, node.name);
-    }
   }
+  const Names names = list_newly_reserved_names(assessment);
   if (stopped_hosts.size() <= kParityFragmentCount || names.empty()) {
     co_return Status();
   }
@@ -288,14 +293,49 @@ Task<Status> confirm_maintenance(Context context, NodeSelection selection, Names
   }
   if (!status) {
     context.deadline = std::max(context.deadline, get_time() + kAssessmentTimeout);
-    const NodeSelection started{.names = names};
-    if (!co_await end_maintenance(context, started)) {
+    if (!co_await release_stop_permit(context, assessment, /*ends_other_permits=*/false)) {
       status.error().message += fmt::format(
           "; the maintenance has started but is not confirmed: run 'caldera maintenance end {}'",
           fmt::join(names, " "));
     }
   }
   co_return status;
+}
+
+Task<Result<StopAssessment>> try_acquire_permit(Context context, NodeSelection selection,
+                                                Duration duration, uint64_t permit_id) {
+  if (duration < 1s || duration > kMaxMaintenanceDuration) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "the maintenance duration is {} seconds, expected 1 to {}", duration / 1s,
+                         kMaxMaintenanceDuration / 1s);
+  }
+  while (true) {
+    StopForecast forecast;
+    CO_RETURN_IF_ERROR(co_await forecast.load_state(context, selection));
+    StopAssessment assessment = forecast.make_assessment();
+    if (!assessment.is_safe()) {
+      co_return assessment;
+    }
+    const std::vector<NodeInfo>& nodes = forecast.get_nodes();
+    assessment.permit_id = forecast.get_format_version() >= kFormatVersion5 ? permit_id : 0;
+    proto::SetMaintenanceRequest request;
+    request.set_permit_id(assessment.permit_id);
+    const Result<Names> names = co_await set_maintenance(
+        context, nodes, forecast.get_format_version(), selection, duration, request);
+    if (names) {
+      assessment.reserved_names = *names;
+      for (const NodeInfo& node : nodes) {
+        if (node.maintenance_end_time && std::ranges::count(*names, node.name) != 0) {
+          assessment.previously_reserved_names.push_back(node.name);
+        }
+      }
+      CO_RETURN_IF_ERROR(co_await confirm_maintenance(context, selection, assessment, nodes));
+      co_return assessment;
+    }
+    if (!co_await has_outdated_assumptions(context, names.error(), make_assumed_nodes(nodes))) {
+      co_return std::unexpected(names.error());
+    }
+  }
 }
 
 }  // namespace
@@ -335,36 +375,19 @@ Task<Result<Names>> wait_until_up(Context context, NodeSelection selection) {
 
 Task<Result<StopAssessment>> reserve_stop(Context context, NodeSelection selection,
                                           Duration duration) {
-  if (duration < 1s || duration > kMaxMaintenanceDuration) {
-    co_return make_error(ErrorCode::kInvalidArgument,
-                         "the maintenance duration is {} seconds, expected 1 to {}", duration / 1s,
-                         kMaxMaintenanceDuration / 1s);
-  }
-  while (true) {
-    StopForecast forecast;
-    CO_RETURN_IF_ERROR(co_await forecast.load_state(context, selection));
-    StopAssessment assessment = forecast.make_assessment();
-    if (!assessment.is_safe()) {
-      co_return assessment;
-    }
-    const std::vector<NodeInfo>& nodes = forecast.get_nodes();
-    const Result<Names> names = co_await set_maintenance(
-        context, nodes, forecast.get_format_version(), selection, duration);
-    if (names) {
-      CO_RETURN_IF_ERROR(co_await confirm_maintenance(context, selection, *names, nodes));
-      assessment.reserved_names = *names;
-      co_return assessment;
-    }
-    if (!co_await has_outdated_assumptions(context, names.error(), make_assumed_nodes(nodes))) {
-      co_return std::unexpected(names.error());
-    }
-  }
+  return try_acquire_permit(context, std::move(selection), duration, 0);
 }
 
 Task<Result<StopAssessment>> wait_and_reserve_stop(Context context, NodeSelection selection,
                                                    Duration duration) {
+  return acquire_stop_permit(context, std::move(selection), duration, 0);
+}
+
+Task<Result<StopAssessment>> acquire_stop_permit(Context context, NodeSelection selection,
+                                                 Duration duration, uint64_t permit_id) {
   while (true) {
-    Result<StopAssessment> assessment = co_await reserve_stop(context, selection, duration);
+    Result<StopAssessment> assessment =
+        co_await try_acquire_permit(context, selection, duration, permit_id);
     const bool is_refused =
         assessment ? !assessment->is_safe() : has_error(assessment, ErrorCode::kConflict);
     if (!is_refused || get_time() + kAssessmentTimeout >= context.deadline) {
@@ -372,6 +395,25 @@ Task<Result<StopAssessment>> wait_and_reserve_stop(Context context, NodeSelectio
     }
     co_await sleep_for(4 * kPollInterval);
   }
+}
+
+Task<Status> release_stop_permit(Context context, StopAssessment assessment,
+                                 bool ends_other_permits) {
+  // Without an ID, an earlier permit is indistinguishable from this one, so both stay.
+  const NodeSelection selection{.names = assessment.permit_id == 0
+                                             ? list_newly_reserved_names(assessment)
+                                             : assessment.reserved_names};
+  if (selection.names.empty()) {
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_membership(context));
+  const std::vector<NodeInfo> nodes = make_node_list(membership, {});
+  proto::SetMaintenanceRequest request;
+  request.set_permit_id(assessment.permit_id);
+  request.set_ends_other_permits(ends_other_permits);
+  CO_RETURN_IF_ERROR(co_await set_maintenance(context, nodes, membership.format_version(),
+                                              selection, 0s, request));
+  co_return Status();
 }
 
 Task<Result<Names>> start_maintenance(Context context, NodeSelection selection, Duration duration) {

@@ -12,6 +12,8 @@ struct StopAssessment {
   std::vector<std::string> problems;  // Sentences. Each is a reason why I/O would stall or fail.
   std::vector<std::string> warnings;  // Sentences about effects that the operator may accept.
   std::vector<std::string> reserved_names;  // Those of `names` that reserve_stop() has reserved.
+  uint64_t permit_id = 0;  // 0 for the permit that all other requests for a node share.
+  std::vector<std::string> previously_reserved_names;  // Those that were in maintenance before.
 
   bool is_safe() const { return problems.empty(); }
 };
@@ -44,5 +46,15 @@ Task<Result<StopAssessment>> reserve_stop(Context context, NodeSelection selecti
 // Repeats reserve_stop() until it is safe, or until shortly before the deadline.
 Task<Result<StopAssessment>> wait_and_reserve_stop(Context context, NodeSelection selection,
                                                    Duration duration);
+
+// As wait_and_reserve_stop(), but with the permit `permit_id`, which is random and not 0. From
+// format version 5 on, it is independent of the nodes' other permits.
+Task<Result<StopAssessment>> acquire_stop_permit(Context context, NodeSelection selection,
+                                                 Duration duration, uint64_t permit_id);
+
+// Ends the permit for which acquire_stop_permit() has returned `assessment`. `ends_other_permits`
+// includes the permits that other calls of that function have left on its nodes.
+Task<Status> release_stop_permit(Context context, StopAssessment assessment,
+                                 bool ends_other_permits);
 
 }  // namespace caldera::management

@@ -99,3 +99,18 @@ def test_token_ends_at_its_revocation_or_expiry(cluster: Cluster) -> None:
             ] == [("brief", False), ("reader", True)]
     audit_text = "".join(path.read_text() for path in cluster.directory.glob("logs/*.audit"))
     assert '"token":"writer"' in audit_text and "caldera_" not in audit_text
+
+
+def test_each_prefix_has_its_own_idempotency_keys(cluster: Cluster) -> None:
+    def create_volume(api: ApiClient, name: str) -> int:
+        headers = {"Authorization": f"Bearer {api.token}", "Idempotency-Key": "request-1"}
+        body = json.dumps({"name": name, "size_bytes": MIB})
+        return api.send_request("POST", "/v1/volumes", body, headers).status
+
+    first = create_client(cluster, "first", "--prefix", "a-")
+    assert create_volume(first, "a-1") == 204
+    assert create_volume(create_client(cluster, "second", "--prefix", "b-"), "b-1") == 204
+    assert create_volume(ApiClient(cluster), "other") == 204
+
+    assert create_volume(create_client(cluster, "successor", "--prefix", "a-"), "a-1") == 204
+    assert create_volume(first, "a-2") == 409

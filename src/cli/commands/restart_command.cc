@@ -103,10 +103,13 @@ Task<Result<management::StopAssessment>> acquire_permit(management::Context cont
       co_return assessment;
     }
   }
-  co_return co_await management::wait_and_reserve_stop(context, select(nodes), duration);
+  co_return co_await management::acquire_stop_permit(context, select(nodes), duration,
+                                                     context.cluster.get_runtime().random() | 1);
 }
 
-Status restart_nodes(const GlobalOptions& options, const std::string& command, const Nodes& nodes) {
+// `is_resumed`: an earlier restart has stopped at `nodes`, and may have left its permit.
+Status restart_nodes(const GlobalOptions& options, const std::string& command, const Nodes& nodes,
+                     bool is_resumed) {
   const Duration timeout = options.get_timeout(kStepTimeout);
   ASSIGN_OR_RETURN(const management::StopAssessment permit,
                    run_operation_for(
@@ -120,11 +123,7 @@ Status restart_nodes(const GlobalOptions& options, const std::string& command, c
   RETURN_IF_ERROR(
       run_operation_for(timeout, options, management::wait_until_up,
                         management::NodeSelection{.names = management::list_node_names(nodes)}));
-  if (!permit.reserved_names.empty()) {
-    RETURN_IF_ERROR(run_operation(options, management::end_maintenance,
-                                  management::NodeSelection{.names = permit.reserved_names}));
-  }
-  return {};
+  return run_operation(options, management::release_stop_permit, permit, is_resumed);
 }
 
 Status run_restart(const GlobalOptions& options, const Arguments& arguments) {
@@ -137,7 +136,9 @@ Status run_restart(const GlobalOptions& options, const Arguments& arguments) {
   for (const auto& [name, step_nodes] : steps) {
     print_notice(fmt::format("Restarting {:?} ({} of {}): {} nodes", name, ++step_number,
                              steps.size(), step_nodes.size()));
-    if (const Status status = restart_nodes(options, arguments.command, step_nodes); !status) {
+    const bool is_resumed = arguments.first_name && step_number == 1;
+    if (const Status status = restart_nodes(options, arguments.command, step_nodes, is_resumed);
+        !status) {
       return make_error(status.error().code,
                         "the restart has stopped at {0:?}, and continues with --from {0:?}: {1}",
                         name, status.error().message);

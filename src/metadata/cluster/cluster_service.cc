@@ -112,10 +112,11 @@ void add_group_layouts(const ClusterState& state, proto::Membership& membership)
 
 void add_metadata_maintenance(const NodeRegistry& registry, proto::Membership& membership) {
   const int64_t time = get_wall_time().time_since_epoch() / 1s;
+  const std::map<std::string, int64_t> end_times = registry.get_metadata_maintenance();
   for (proto::Membership::Service& service : *membership.mutable_services()) {
-    const auto entry = registry.get_metadata_maintenance().find(service.registration().name());
-    if (service.registration().role() == Service::ROLE_METADATA &&
-        entry != registry.get_metadata_maintenance().end() && entry->second > time) {
+    const auto entry = end_times.find(service.registration().name());
+    if (service.registration().role() == Service::ROLE_METADATA && entry != end_times.end() &&
+        entry->second > time) {
       service.set_maintenance_end_time(entry->second);
     }
   }
@@ -592,6 +593,13 @@ Task<Result<proto::Empty>> ClusterService::set_maintenance(proto::SetMaintenance
   if (!request.metadata_names().empty()) {
     CO_RETURN_IF_ERROR(require_format_version(context_.get_state().format_version, kFormatVersion4,
                                               "the maintenance of a metadata node"));
+    // Callers know one name for each address.
+    const NodeRegistry& nodes = context_.get_state().nodes;
+    nodes.add_metadata_aliases(*request.mutable_metadata_names());
+    if (request.has_assumed_nodes()) {
+      nodes.add_metadata_aliases(
+          *request.mutable_assumed_nodes()->mutable_maintenance_metadata_names());
+    }
   }
   Command command;
   command.set_request_id(request.request_id());
@@ -656,7 +664,9 @@ Task<Result<proto::IdempotencyRecord>> ClusterService::record_attempt(
   Command command;
   *command.mutable_record_attempt() = request;
   CO_RETURN_IF_ERROR(co_await propose_command(std::move(command)));
-  const auto* const record = context_.get_state().idempotency_keys.find_record(request.key());
+  const IdempotencyTable& table = context_.get_state().idempotency_keys;
+  const auto* const record =
+      table.find_record(table.select_record_key(request, context_.get_state().format_version));
   if (record == nullptr || record->fingerprint() != request.fingerprint()) {
     co_return make_error(ErrorCode::kBusy, "idempotency key {:?} was evicted", request.key());
   }

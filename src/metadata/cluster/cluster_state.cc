@@ -43,13 +43,14 @@ Status revoke_credentials(ClusterState& state, Revocations revocations) {
 
 // Once a key has its response, its other attempts can change nothing in this group.
 Status record_attempt(ClusterState& state, const proto::RecordAttemptRequest& request) {
-  RETURN_IF_ERROR(state.idempotency_keys.record_attempt(request));
-  const proto::IdempotencyRecord& record = *state.idempotency_keys.find_record(request.key());
+  RETURN_IF_ERROR(state.idempotency_keys.record_attempt(request, state.format_version));
+  const std::string key = state.idempotency_keys.select_record_key(request, state.format_version);
+  const proto::IdempotencyRecord& record = *state.idempotency_keys.find_record(key);
   const std::string prefix(get_request_prefix(record.first_attempt()));
   if ((record.has_response() || request.closes_requests()) && record.is_repeated() &&
       !prefix.empty() && state.directory.find_outcome(prefix) == nullptr) {
     if (request.closes_requests() && state.directory.may_have_accepted_request(prefix)) {
-      state.idempotency_keys.mark_request_accepted(request.key());
+      state.idempotency_keys.mark_request_accepted(key);
     }
     state.directory.add_outcome(prefix, {});
   }

@@ -67,10 +67,13 @@ class ClusterCheckpoint final : public raft::Checkpoint {
       *header.add_api_tokens() = token;
     }
     header.set_copysets(state_->copysets);
-    for (const auto& [name, end_time] : state_->nodes.get_metadata_maintenance()) {
-      Piece::MetadataMaintenance& maintenance = *header.add_metadata_maintenance();
-      maintenance.set_name(name);
-      maintenance.set_end_time(end_time);
+    for (const auto& [name, permits] : state_->nodes.get_metadata_permits()) {
+      for (const auto& [permit_id, end_time] : permits) {
+        Piece::MetadataMaintenance& maintenance = *header.add_metadata_maintenance();
+        maintenance.set_name(name);
+        maintenance.set_end_time(end_time);
+        maintenance.set_permit_id(permit_id);
+      }
     }
     header.set_generation(state_->generation);
     header.set_last_skipped_host(state_->nodes.get_last_skipped_host().value);
@@ -192,7 +195,8 @@ class ClusterStateMachine::Restorer final : public raft::CheckpointRestorer {
     }
     state_->set_copysets(header.copysets());
     for (const Piece::MetadataMaintenance& maintenance : header.metadata_maintenance()) {
-      state_->nodes.restore_metadata_maintenance(maintenance.name(), maintenance.end_time());
+      state_->nodes.restore_metadata_permit(maintenance.name(), maintenance.permit_id(),
+                                            maintenance.end_time());
     }
     state_->generation = header.generation();
     state_->nodes.restore_last_skipped_host(HostId(header.last_skipped_host()));

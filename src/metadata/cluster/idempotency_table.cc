@@ -4,20 +4,36 @@
 
 namespace caldera {
 
-Status IdempotencyTable::record_attempt(const proto::RecordAttemptRequest& request) {
+std::string IdempotencyTable::select_record_key(const proto::RecordAttemptRequest& request,
+                                                FormatVersion version) const {
+  if (request.scope().empty() || version < kFormatVersion5) {
+    return request.key();
+  }
+  // No key contains a line feed.
+  const std::string scoped_key = request.scope() + '\n' + request.key();
+  // The first attempt may have preceded version 5.
+  const proto::IdempotencyRecord* const unscoped = find_record(request.key());
+  const bool repeats_unscoped_request = find_record(scoped_key) == nullptr && unscoped != nullptr &&
+                                        unscoped->fingerprint() == request.fingerprint();
+  return repeats_unscoped_request ? request.key() : scoped_key;
+}
+
+Status IdempotencyTable::record_attempt(const proto::RecordAttemptRequest& request,
+                                        FormatVersion version) {
   if (request.key().empty() || request.ByteSizeLong() > kMaxAttemptRecordSize) {
     return make_error(ErrorCode::kInvalidArgument,
                       "an attempt needs a key and at most {} bytes: key_size={} size={}",
                       kMaxAttemptRecordSize, request.key().size(), request.ByteSizeLong());
   }
-  if (find_record(request.key()) == nullptr) {
+  const std::string key = select_record_key(request, version);
+  if (find_record(key) == nullptr) {
     proto::IdempotencyRecord record;
-    record.set_key(request.key());
+    record.set_key(key);
     record.set_fingerprint(request.fingerprint());
     record.set_first_attempt(request.attempt());
     add_record(std::move(record));
   }
-  proto::IdempotencyRecord& record = *records_.find_mutable(request.key());
+  proto::IdempotencyRecord& record = *records_.find_mutable(key);
   if (record.fingerprint() != request.fingerprint()) {
     return make_error(ErrorCode::kConflict, "idempotency key {:?} was used for another request",
                       request.key());

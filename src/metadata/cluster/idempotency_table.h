@@ -3,6 +3,7 @@
 #include <deque>
 #include <string>
 
+#include "base/format_version.h"
 #include "base/result.h"
 #include "metadata/cluster/fifo_table.h"
 #include "protocol/idempotency.pb.h"
@@ -22,8 +23,13 @@ class IdempotencyTable {
     return records_.find(key);
   }
 
+  // Returns the key under which the record of `request` is or will be stored.
+  std::string select_record_key(const proto::RecordAttemptRequest& request,
+                                FormatVersion version) const;
+
   // Fails, with no effect, with kInvalidArgument or kConflict.
-  Status record_attempt(const proto::RecordAttemptRequest& request);
+  Status record_attempt(const proto::RecordAttemptRequest& request,
+                        FormatVersion version = kNewestFormatVersion);
 
   // Requires that `key` has a record.
   void mark_request_accepted(const std::string& key) {

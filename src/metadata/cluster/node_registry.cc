@@ -1,6 +1,7 @@
 #include "metadata/cluster/node_registry.h"
 
 #include <algorithm>
+#include <optional>
 #include <ranges>
 
 #include "protocol/disk_ownership.h"
@@ -109,6 +110,11 @@ Status NodeRegistry::register_storage_node(const proto::RegisterStorageNodeReque
   if (known != nullptr && version < kFormatVersion2) {
     RETURN_IF_ERROR(check_same_name_and_host(known->registration(), request));
   }
+  StopPermits permits = collect_inherited_permits(request);
+  // The permits of a replaced disk have passed to its successor, and may have ended there.
+  if (known != nullptr && !known->is_replaced()) {
+    merge_permits(load_permits(*known), permits);
+  }
   proto::StorageNodeRecord record;
   // A shard never reverts a retirement, so a retired node returns under a new identifier.
   if (known == nullptr || (known->is_replaced() && known->state() == proto::NODE_STATE_RETIRED)) {
@@ -131,6 +137,9 @@ Status NodeRegistry::register_storage_node(const proto::RegisterStorageNodeReque
     if (version < kFormatVersion2) {
       replaced.set_state(proto::NODE_STATE_RETIRED);
     }
+  }
+  if (version >= kFormatVersion5) {
+    store_permits(permits, record);
   }
   *record.mutable_registration() = request;
   restore_storage_node(record);
@@ -314,8 +323,8 @@ Status NodeRegistry::check_metadata_maintenance(
       return make_error(ErrorCode::kNotFound, "metadata node '{}' does not exist", name);
     }
   }
-  for (const auto& [name, end_time] : metadata_maintenance_) {
-    if (request.duration_seconds() != 0 && end_time > command.time() &&
+  for (const auto& [name, permits] : metadata_permits_) {
+    if (request.duration_seconds() != 0 && get_last_end_time(permits) > command.time() &&
         std::ranges::count(request.metadata_names(), name) == 0 &&
         std::ranges::count(request.assumed_nodes().maintenance_metadata_names(), name) == 0) {
       return make_error(ErrorCode::kConflict,
@@ -338,22 +347,77 @@ Status NodeRegistry::set_maintenance(const proto::ClusterCommand::SetMaintenance
                         "storage node '{}' entered maintenance concurrently: try again", name);
     }
   }
-  for (const NodeId id : ids) {
-    proto::StorageNodeRecord& node = nodes_.at(id);
-    const auto min_end_time = version < kFormatVersion3 ? 0 : node.maintenance_end_time();
-    node.set_maintenance_end_time(
-        is_start ? std::max<uint64_t>(min_end_time, command.time() + request.duration_seconds())
-                 : 0);
-  }
-  for (const std::string& name : request.metadata_names()) {
-    if (is_start) {
-      int64_t& end_time = metadata_maintenance_[name];
-      end_time = std::max<int64_t>(end_time, command.time() + request.duration_seconds());
-    } else {
-      metadata_maintenance_.erase(name);
+  const uint64_t permit_id = version >= kFormatVersion5 ? request.permit_id() : 0;
+  for (auto& [id, node] : nodes_) {
+    if (const bool is_named = ids.contains(id); is_named || !node.stop_permits().empty()) {
+      StopPermits permits = version < kFormatVersion3 ? StopPermits() : load_permits(node);
+      update_permits(command, permit_id, is_named, permits);
+      store_permits(permits, node);
     }
   }
+  for (const std::string& name : request.metadata_names()) {
+    metadata_permits_.try_emplace(name);
+  }
+  for (auto& [name, permits] : metadata_permits_) {
+    const bool is_named = std::ranges::count(request.metadata_names(), name) != 0;
+    update_permits(command, permit_id, is_named, permits);
+  }
+  std::erase_if(metadata_permits_, [](const auto& entry) { return entry.second.empty(); });
   return {};
+}
+
+std::map<std::string, int64_t> NodeRegistry::get_metadata_maintenance() const {
+  std::map<std::string, int64_t> end_times;
+  for (const auto& [name, permits] : metadata_permits_) {
+    NameList aliases;
+    *aliases.Add() = name;
+    add_metadata_aliases(aliases);
+    for (const std::string& alias : aliases) {
+      end_times[alias] = std::max(end_times[alias], get_last_end_time(permits));
+    }
+  }
+  return end_times;
+}
+
+void NodeRegistry::add_metadata_aliases(NameList& names) const {
+  std::set<std::string> addresses;
+  for (const std::string& name : names) {
+    if (const auto entry = services_.find({Service::ROLE_METADATA, name});
+        entry != services_.end()) {
+      addresses.insert(entry->second.raft_address());
+    }
+  }
+  for (const auto& [key, service] : services_) {
+    if (key.first == Service::ROLE_METADATA && addresses.contains(service.raft_address()) &&
+        std::ranges::count(names, service.name()) == 0) {
+      *names.Add() = service.name();
+    }
+  }
+}
+
+StopPermits NodeRegistry::collect_inherited_permits(
+    const proto::RegisterStorageNodeRequest& request) const {
+  std::optional<StopPermits> host_permits;
+  for (const auto& [id, node] : nodes_) {
+    if (node.registration().host() != request.host() || node.is_replaced() ||
+        node.state() == proto::NODE_STATE_RETIRED) {
+      continue;
+    }
+    const StopPermits node_permits = load_permits(node);
+    if (!host_permits) {
+      host_permits = node_permits;
+    }
+    std::erase_if(*host_permits,
+                  [&](const auto& permit) { return !node_permits.contains(permit.first); });
+    for (auto& [permit_id, end_time] : *host_permits) {
+      end_time = std::min(end_time, node_permits.at(permit_id));
+    }
+  }
+  StopPermits permits = host_permits.value_or(StopPermits());
+  if (const proto::StorageNodeRecord* const predecessor = find_storage_node(request.name())) {
+    merge_permits(load_permits(*predecessor), permits);
+  }
+  return permits;
 }
 
 void NodeRegistry::set_rebalancing(bool is_running) {

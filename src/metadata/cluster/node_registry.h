@@ -9,6 +9,7 @@
 #include "base/format_version.h"
 #include "base/result.h"
 #include "metadata/cluster/cluster_state.pb.h"
+#include "metadata/cluster/stop_permits.h"
 #include "protocol/identifiers.h"
 #include "protocol/rack_spread.h"
 
@@ -32,12 +33,19 @@ class NodeRegistry {
   }
 
   // The end times by name, in seconds since 1970. They may be in the past.
-  const std::map<std::string, int64_t>& get_metadata_maintenance() const {
-    return metadata_maintenance_;
+  // A permit applies to all names that have registered with the same Raft address.
+  std::map<std::string, int64_t> get_metadata_maintenance() const;
+
+  // By the name that the request had.
+  const std::map<std::string, StopPermits>& get_metadata_permits() const {
+    return metadata_permits_;
   }
-  void restore_metadata_maintenance(const std::string& name, int64_t end_time) {
-    metadata_maintenance_[name] = end_time;
+  void restore_metadata_permit(const std::string& name, uint64_t permit_id, int64_t end_time) {
+    metadata_permits_[name][permit_id] = end_time;
   }
+
+  // Adds the other names that have registered with the Raft address of a node in `names`.
+  void add_metadata_aliases(NameList& names) const;
 
   // Returns the node that has `name` now, or nullptr.
   const proto::StorageNodeRecord* find_storage_node(const std::string& name) const;
@@ -100,6 +108,10 @@ class NodeRegistry {
   // Adds a node that the registry has forgotten, as a replaced one, which may then return.
   void adopt_stored_node(const proto::RegisterStorageNodeRequest& request);
 
+  // Returns the permits of the node that has the name of `request`, and those that all nodes of its
+  // host have.
+  StopPermits collect_inherited_permits(const proto::RegisterStorageNodeRequest& request) const;
+
   Status check_metadata_maintenance(const proto::ClusterCommand::SetMaintenance& command,
                                     FormatVersion version) const;
 
@@ -110,7 +122,7 @@ class NodeRegistry {
 
   std::map<NodeId, proto::StorageNodeRecord> nodes_;
   std::map<ServiceKey, proto::ServiceHeartbeatRequest> services_;
-  std::map<std::string, int64_t> metadata_maintenance_;
+  std::map<std::string, StopPermits> metadata_permits_;
   HostId last_skipped_host_;
 
   // Derived from `nodes_`.

@@ -92,14 +92,15 @@ TEST_F(IdempotencyTest, RetryAfterLostResponseAndLeaderChangesReturnsFirstResult
     const std::string key = std::to_string(index++);
     SCOPED_TRACE(key);
     Response lost_response;
-    ASSERT_THAT(run(run_idempotently, key, "",
-                    std::bind_front(lose_response, operation, std::ref(lost_response))),
-                is_error(ErrorCode::kUnavailable, "crashed"));
+    ASSERT_THAT(
+        run(run_idempotently, key, "",
+            std::bind_front(lose_response, operation, std::ref(lost_response)), /*scope=*/""),
+        is_error(ErrorCode::kUnavailable, "crashed"));
     ASSERT_EQ(lost_response.value().status(), 200) << lost_response->body();
     for (uint32_t shard = 0; shard <= kShardCount; ++shard) {
       restart_leader(ShardId(shard));
     }
-    EXPECT_EQ(run(run_idempotently, key, "", operation).value().SerializeAsString(),
+    EXPECT_EQ(run(run_idempotently, key, "", operation, /*scope=*/"").value().SerializeAsString(),
               lost_response->SerializeAsString());
   }
   EXPECT_THAT(run(list_volumes).value(),
@@ -133,7 +134,9 @@ TEST_F(IdempotencyTest, FirstAttemptDoesNotReportTheEffectOfALaterOneAsConflict)
   Response lost_response;
   const RepeatableOperation create_after_other_attempt =
       std::bind_front(run_after_other_attempt, create, std::ref(lost_response));
-  EXPECT_EQ(run(run_idempotently, "key", "", create_after_other_attempt).value().status(), 200);
+  EXPECT_EQ(
+      run(run_idempotently, "key", "", create_after_other_attempt, /*scope=*/"").value().status(),
+      200);
   EXPECT_EQ(lost_response.value().status(), 200);
 }
 

@@ -21,6 +21,23 @@ proto::RecordAttemptRequest make_attempt(const std::string& key, const std::stri
   return request;
 }
 
+TEST(IdempotencyTableTest, ScopedRetryFindsRecordFromBeforeFormatVersion5) {
+  IdempotencyTable table;
+  proto::RecordAttemptRequest request = make_attempt("key", "first");
+  request.set_scope("a-");
+  ASSERT_TRUE(table.record_attempt(request, kFormatVersion4));
+  request.set_attempt("second");
+  ASSERT_TRUE(table.record_attempt(request, kFormatVersion5));
+  ASSERT_EQ(table.get_records().size(), 1);
+  EXPECT_TRUE(table.find_record("key")->is_repeated());
+
+  request.set_scope("b-");
+  request.set_fingerprint("other");
+  EXPECT_TRUE(has_error(table.record_attempt(request, kFormatVersion4), ErrorCode::kConflict));
+  EXPECT_TRUE(table.record_attempt(request, kFormatVersion5));
+  EXPECT_EQ(table.get_records().size(), 2);
+}
+
 TEST(IdempotencyTableTest, KeepsFirstResponse) {
   IdempotencyTable table;
   ASSERT_TRUE(table.record_attempt(make_attempt("key", "first")));

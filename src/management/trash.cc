@@ -4,6 +4,7 @@
 
 #include "management/schedules.h"
 #include "management/targets.h"
+#include "management/usage.h"
 #include "management/volume_changes.h"
 #include "protocol/trash_name.h"
 
@@ -13,9 +14,24 @@ namespace {
 // Each volume is one operation of the cluster group, which limits the unfinished ones.
 constexpr size_t kMaxConcurrentMoveCount = 64;
 
+std::vector<TrashEntry> make_trash_entries(std::vector<VolumeInfo> volumes) {
+  std::vector<TrashEntry> entries;
+  for (VolumeInfo& volume : volumes) {
+    if (const std::optional<TrashName> parsed = parse_trash_name(volume.name)) {
+      entries.push_back({.name = fmt::format("{}:{}", parsed->volume, parsed->id),
+                         .former_name = parsed->volume,
+                         .deletion_time = WallTime(parsed->deletion_time * 1s),
+                         .expiry_time = WallTime(parsed->expiry_time * 1s),
+                         .volume = std::move(volume)});
+    }
+  }
+  return entries;
+}
+
 Task<Result<std::vector<TrashEntry>>> resolve_entries(Context context,
                                                       std::span<const std::string> names) {
-  CO_ASSIGN_OR_RETURN(const std::vector<TrashEntry> trash, co_await list_trash(context));
+  CO_ASSIGN_OR_RETURN(std::vector<VolumeInfo> volumes, co_await list_volumes_with_trash(context));
+  const std::vector<TrashEntry> trash = make_trash_entries(std::move(volumes));
   std::multimap<std::string_view, const TrashEntry*> index;
   for (const TrashEntry& entry : trash) {
     index.insert({{entry.name, &entry}, {entry.former_name, &entry}});
@@ -76,17 +92,9 @@ Task<Status> move_to_trash(Context context, std::vector<std::string> names, uint
 
 Task<Result<std::vector<TrashEntry>>> list_trash(Context context) {
   CO_ASSIGN_OR_RETURN(std::vector<VolumeInfo> volumes, co_await list_volumes_with_trash(context));
-  std::vector<TrashEntry> entries;
-  for (VolumeInfo& volume : volumes) {
-    if (const std::optional<TrashName> parsed = parse_trash_name(volume.name)) {
-      entries.push_back({.name = fmt::format("{}:{}", parsed->volume, parsed->id),
-                         .former_name = parsed->volume,
-                         .deletion_time = WallTime(parsed->deletion_time * 1s),
-                         .expiry_time = WallTime(parsed->expiry_time * 1s),
-                         .volume = std::move(volume)});
-    }
-  }
-  co_return entries;
+  std::erase_if(volumes, [](const VolumeInfo& volume) { return !is_trash_name(volume.name); });
+  CO_RETURN_IF_ERROR(co_await add_moved_used_bytes(context, volumes));
+  co_return make_trash_entries(std::move(volumes));
 }
 
 Task<Status> restore_from_trash(Context context, std::string entry,

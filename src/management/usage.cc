@@ -19,6 +19,9 @@ namespace {
 // describe_volume() stays fast for large volumes, and works while storage nodes are unreachable.
 constexpr uint64_t kMaxPromptlyMeasuredBytes = 4 * kGiB;
 constexpr Duration kPromptMeasurementTimeout = 2s;
+constexpr Duration kDependentLookupTimeout = 5s;
+
+using MapKey = std::pair<ShardId, MapId>;
 
 class UsageListing {
  public:
@@ -71,20 +74,43 @@ class UsageListing {
     for (const proto::MapUsage& map : page.maps()) {
       if (map.has_parent() && !map.rows().empty()) {
         const Usage row = make_usage(shard, map, *map.rows().rbegin());
+        const MapReference parent = from_proto(map.parent());
+        const ChildMap child{
+            row.volume.value_or(row.name), row.volume.has_value(), {shard, MapId(map.map())}};
         if (!is_qualified_identifier(map.pin_owner())) {
-          dependents_[from_proto(map.parent())].insert(row.volume.value_or(row.name));
+          dependents_[parent].push_back(child);
+        } else if (const MapKey key{parent.shard, parent.map};
+                   child.has_volume || !moved_maps_.contains(key)) {
+          moved_maps_.insert_or_assign(key, child);
         }
         pin_owners_.insert(map.pin_owner());
       }
     }
   }
 
+  // Returns the dependents without a volume, whose volumes may have moved to other maps.
+  std::set<MapKey> list_unnamed_dependents() const {
+    std::set<MapKey> maps;
+    for (const auto& [parent, children] : dependents_) {
+      for (const ChildMap& child : children) {
+        if (const ChildMap& current = follow_moves(child); !current.has_volume) {
+          maps.insert(current.key);
+        }
+      }
+    }
+    return maps;
+  }
+
   bool has_pin_owner(uint64_t pin_owner) const { return pin_owners_.contains(pin_owner); }
 
   std::vector<Usage> take_rows() {
-    for (const auto& [parent, names] : dependents_) {
+    for (const auto& [parent, children] : dependents_) {
       if (const auto position = indexes_.find(parent);
           position != indexes_.end() && !narrowed_versions_.contains(parent)) {
+        std::set<std::string> names;
+        for (const ChildMap& child : children) {
+          names.insert(follow_moves(child).name);
+        }
         rows_[position->second].dependents.assign(names.begin(), names.end());
       }
     }
@@ -105,6 +131,23 @@ class UsageListing {
   }
 
  private:
+  struct ChildMap {
+    std::string name;  // Of its volume, or else of its newest deleted snapshot.
+    bool has_volume = false;
+    MapKey key;
+  };
+
+  const ChildMap& follow_moves(const ChildMap& child) const {
+    const ChildMap* current = &child;
+    // The bound matters only if a recovery has reused the identifier of a map.
+    for (size_t move_count = 0; move_count < moved_maps_.size() && !current->has_volume &&
+                                moved_maps_.contains(current->key);
+         ++move_count) {
+      current = &moved_maps_.at(current->key);
+    }
+    return *current;
+  }
+
   // Adds each version that a move or a narrowing has left to the snapshot or volume that continues
   // it. Returns the index of the successor of each such row.
   std::map<size_t, std::optional<size_t>> merge_earlier_rows() {
@@ -147,7 +190,8 @@ class UsageListing {
   UsageFilter is_selected_;
   std::vector<Usage> rows_;
   std::map<MapReference, size_t> indexes_;  // Of the oldest row of each version.
-  std::map<MapReference, std::set<std::string>> dependents_;
+  std::map<MapReference, std::vector<ChildMap>> dependents_;
+  std::map<MapKey, ChildMap> moved_maps_;  // The successor of each map that a move has left.
   std::set<MapReference> narrowed_versions_;
   // For each of those, and each version that a move has pinned: the oldest row of its child, if
   // that is selected.
@@ -206,6 +250,27 @@ Task<Status> load_dependents(Context context, ShardId volume_shard,
     CO_RETURN_IF_ERROR(status.value());
   }
   co_return Status();
+}
+
+// Adds the maps to which the volumes of the dependents have moved. The listed volume does not
+// depend on their shards, so a dependent keeps the name of its map if one does not answer in time.
+Task<> load_moved_dependents(Context context, UsageListing& listing) {
+  context.deadline =
+      get_time() + std::min(kDependentLookupTimeout, (context.deadline - get_time()) / 2);
+  std::set<MapKey> requested_maps;
+  while (true) {
+    proto::ListUsageRequest request;
+    for (const auto& [shard, map] : listing.list_unnamed_dependents()) {
+      if (requested_maps.emplace(shard, map).second) {
+        *request.add_parents() = to_proto(MapReference{shard, map, Version()});
+      }
+    }
+    if (request.parents().empty()) {
+      co_return;
+    }
+    (void)co_await run_for_each_shard(
+        context, [&](ShardId shard) { return load_shard_usage(context, shard, listing, request); });
+  }
 }
 
 // Adds the maps that the moves of the listed volume have left.
@@ -319,6 +384,7 @@ Task<Result<std::vector<Usage>>> list_usage(Context context, std::string volume)
   UsageListing listing;
   listing.add_page(volume_shard, page);
   CO_RETURN_IF_ERROR(co_await load_dependents(steps.renew_deadline(), volume_shard, page, listing));
+  co_await load_moved_dependents(steps.renew_deadline(), listing);
   CO_RETURN_IF_ERROR(co_await load_earlier_maps(steps.renew_deadline(), listing));
   std::vector<Usage> rows = listing.take_rows();
   std::erase_if(rows, [](const Usage& row) { return !row.volume; });
@@ -369,8 +435,7 @@ Task<Result<VolumeInfo>> describe_volume(Context context, std::string name) {
   co_return volume;
 }
 
-Task<Result<std::vector<VolumeInfo>>> describe_volumes(Context context) {
-  CO_ASSIGN_OR_RETURN(std::vector<VolumeInfo> volumes, co_await list_volumes(context));
+Task<Status> add_moved_used_bytes(Context context, std::vector<VolumeInfo>& volumes) {
   if (std::ranges::any_of(volumes, &VolumeInfo::has_earlier_maps)) {
     CO_ASSIGN_OR_RETURN(const std::vector<Usage> rows, co_await list_cluster_usage(context));
     for (VolumeInfo& volume : volumes) {
@@ -379,6 +444,12 @@ Task<Result<std::vector<VolumeInfo>>> describe_volumes(Context context) {
       }
     }
   }
+  co_return Status();
+}
+
+Task<Result<std::vector<VolumeInfo>>> describe_volumes(Context context) {
+  CO_ASSIGN_OR_RETURN(std::vector<VolumeInfo> volumes, co_await list_volumes(context));
+  CO_RETURN_IF_ERROR(co_await add_moved_used_bytes(context, volumes));
   co_return volumes;
 }
 

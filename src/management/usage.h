@@ -44,6 +44,9 @@ UsageTotal sum_usage(const std::vector<Usage>& rows);
 // As get_volume_info(), but first measures a small volume whose usage is not current.
 Task<Result<VolumeInfo>> describe_volume(Context context, std::string name);
 
+// Adds the used bytes that moves have left in other shards to `volumes`.
+Task<Status> add_moved_used_bytes(Context context, std::vector<VolumeInfo>& volumes);
+
 // As list_volumes(), with the used bytes that moves have left in other shards.
 Task<Result<std::vector<VolumeInfo>>> describe_volumes(Context context);
 

@@ -38,6 +38,29 @@ const proto::Measurement* find_measurement(const MapState& map, uint64_t previou
              : &std::prev(end)->second;
 }
 
+// Returns the blocks of `measured` that were written after `previous_version`, including those of
+// the versions that were deleted since the measurement. If several were, and they are not the
+// oldest, it is an upper bound.
+uint64_t count_written_blocks(const MapState& map, const proto::Measurement& measured,
+                              uint64_t previous_version) {
+  if (measured.previous_version() <= previous_version) {
+    return measured.written_block_count();
+  }
+  const uint64_t own_block_count =
+      measured.allocated_block_count() -
+      std::min(measured.allocated_block_count(), measured.inherited_block_count());
+  if (previous_version == 0) {
+    return own_block_count;
+  }
+  uint64_t block_count = measured.written_block_count() + measured.kept_block_count();
+  for (auto older = map.measurements.upper_bound(Version(previous_version));
+       older != map.measurements.end() && older->first.value <= measured.second_previous_version();
+       ++older) {
+    block_count += older->second.written_block_count();
+  }
+  return std::min(block_count, own_block_count);
+}
+
 }  // namespace
 
 std::vector<VersionUsage> list_version_usage(const MapState& map) {
@@ -60,7 +83,7 @@ std::vector<VersionUsage> list_version_usage(const MapState& map) {
     usage.is_current = has_same_predecessors && measured.version() == usage.version.value &&
                        !measured.may_include_later_writes();
     usage.allocated_block_count = measured.allocated_block_count();
-    usage.written_block_count = measured.written_block_count();
+    usage.written_block_count = count_written_blocks(map, measured, previous_version);
     if (index > 0 && has_same_predecessors) {
       VersionUsage& previous = versions[index - 1];
       previous.unique_block_count =

@@ -197,9 +197,9 @@ Command& Command::add_count(const std::string& name, uint32_t& value,
 }
 
 Command& Command::add_optional_size(const std::string& name, std::optional<uint64_t>& value,
-                                    const std::string& description) {
+                                    const std::string& description, uint64_t fraction_alignment) {
   const auto store_value = [=, &value](const std::string& text) {
-    value = parse_size_option(name, text, 1);
+    value = parse_size_option(name, text, fraction_alignment);
   };
   app_->add_option_function<std::string>(name, store_value, description)->type_name("SIZE");
   return *this;

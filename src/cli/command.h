@@ -93,7 +93,7 @@ class Command {
 
   // These leave `value` empty unless the option is given.
   Command& add_optional_size(const std::string& name, std::optional<uint64_t>& value,
-                             const std::string& description);
+                             const std::string& description, uint64_t fraction_alignment = 1);
   Command& add_optional_count(const std::string& name, std::optional<uint32_t>& value,
                               const std::string& description, uint32_t minimum, uint32_t maximum);
 

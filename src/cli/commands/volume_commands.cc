@@ -312,7 +312,8 @@ void add_volume_commands(Command& program) {
       .add_text_list("NAME", arguments.names, "The new volumes")
       .add_flag("--current", arguments.clones_current_contents,
                 "SOURCE is a volume: clone its current contents")
-      .add_optional_size("--size", arguments.creation.clone_size_bytes, "At least the source's")
+      .add_optional_size("--size", arguments.creation.clone_size_bytes, "At least the source's",
+                         management::kVolumeSizeAlignment)
       .add_optional_text("--for-gateway", arguments.creation.gateway, pairing_description)
       .add_optional_text("--shard-of", arguments.creation.neighbor, neighbor_description)
       .add_repeated_text("--label", arguments.labels, label_description);

@@ -1,4 +1,4 @@
-"""A scheduled metadata backup must not replace the backup of another cluster."""
+"""A scheduled metadata backup must not replace the backup of another cluster, or another file."""
 
 import shutil
 
@@ -20,4 +20,17 @@ def test_cluster_on_blank_disks_does_not_replace_the_backup(cluster):
     cluster.run("cluster", "form")
 
     assert "another cluster" in cluster.run("metadata", "backup", backup, expected_status=1).stderr
+    assert backup.read_bytes() == contents
+
+
+def test_metadata_backup_does_not_replace_a_volume_backup(cluster):
+    backup = cluster.directory / "vm.backup"
+    cluster.run("volume", "create", "vm", "--size", MIB)
+    cluster.run("snapshot", "create", "vm@first")
+    cluster.run("backup", "create", "vm@first", backup)
+    contents = backup.read_bytes()
+
+    refusal = cluster.run("metadata", "backup", backup, expected_status=1)
+
+    assert "is not a metadata backup" in refusal.stderr
     assert backup.read_bytes() == contents

@@ -53,12 +53,17 @@ Status run_verify_backup(const GlobalOptions& options, const Arguments& argument
   return {};
 }
 
-// Returns an empty string unless `path` is an intact metadata backup.
+// Returns an empty string if `path` is absent, empty or a damaged metadata backup. kAlreadyExists:
+// it is another kind of file.
 Result<std::string> read_cluster_uuid(const std::string& path) {
   if (std::error_code error; !is_present(path) || std::filesystem::is_empty(path, error)) {
     return std::string();
   }
   ASSIGN_OR_RETURN(const MappedFile file, map_file(path));
+  if (!management::has_metadata_backup_trailer(file.contents)) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "{} exists, and is not a metadata backup: choose another file", path);
+  }
   const Result<MetadataBackup> backup = management::parse_metadata_backup(file.contents);
   return backup ? backup->manifest.cluster_uuid() : std::string();
 }

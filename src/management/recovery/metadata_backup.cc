@@ -125,8 +125,12 @@ Task<Status> back_up_metadata(Context context, BackupSink sink) {
   co_return sink(end);
 }
 
+bool has_metadata_backup_trailer(std::string_view file) {
+  return file.size() >= sizeof(Trailer) && file.ends_with(std::string_view(kMagic));
+}
+
 Result<MetadataBackup> parse_metadata_backup(std::string_view file) {
-  if (file.size() < sizeof(Trailer) || !file.ends_with(std::string_view(kMagic))) {
+  if (!has_metadata_backup_trailer(file)) {
     return make_error(ErrorCode::kCorrupt, "the file is no metadata backup, or is truncated");
   }
   const auto trailer = load_record<Trailer>(to_bytes(file).last(sizeof(Trailer)));

@@ -23,6 +23,9 @@ using BackupSink = std::function<Status(std::string_view bytes)>;
 // back.
 Task<Status> back_up_metadata(Context context, BackupSink sink);
 
+// Whether `file` ends as a metadata backup does. It may still be damaged.
+bool has_metadata_backup_trailer(std::string_view file);
+
 // Verifies all checksums of `file`, into which the result points. Fails with kCorrupt or
 // kUnsupported.
 Result<MetadataBackup> parse_metadata_backup(std::string_view file);

@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "cli/cluster_operation.h"
+#include "cli/images/byte_streams.h"
 #include "cli/nbd_tls.h"
 #include "cli/size.h"
 #include "cli/terminal.h"
@@ -31,7 +32,7 @@ Task<> report_signal(EventLoop& loop, Interruption interruption) {
   // The cleanup needs the cluster. A second signal ends the process without it.
   std::signal(SIGINT, SIG_DFL);
   std::signal(SIGTERM, SIG_DFL);
-  interruption.set_value({ErrorCode::kUnavailable, "interrupted by a signal"});
+  interruption.set_value(make_interruption_error().error());
 }
 
 Task<Result<TransferResult>> transfer_until_signal(management::Context context, EventLoop& loop,

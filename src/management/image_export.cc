@@ -3,6 +3,7 @@
 #include "management/map_scanner.h"
 #include "management/snapshots.h"
 #include "management/targets.h"
+#include "protocol/export_snapshot.h"
 #include "runtime/semaphore.h"
 
 namespace caldera::management {
@@ -191,8 +192,9 @@ Task<Result<uint64_t>> export_image(Context context, std::string source, ImageSi
   const bool is_snapshot = source.contains('@');
   CO_ASSIGN_OR_RETURN(
       const SnapshotName name,
-      is_snapshot ? parse_snapshot_name(source)
-                  : Result<SnapshotName>({source, make_temporary_name(context, "export-")}));
+      is_snapshot
+          ? parse_snapshot_name(source)
+          : Result<SnapshotName>({source, make_temporary_name(context, kExportSnapshotPrefix)}));
   CO_ASSIGN_OR_RETURN(const Targets targets,
                       co_await run_until_interrupted(
                           resolve_snapshots(steps.renew_deadline(), {name}), options.interruption));
@@ -206,7 +208,10 @@ Task<Result<uint64_t>> export_image(Context context, std::string source, ImageSi
   }
   const Result<uint64_t> byte_count = co_await export_snapshot(steps, name, target, image, options);
   const Status deleted = co_await delete_target_snapshot(steps.renew_deadline(), target);
-  if (deleted || (!byte_count && has_error(deleted, ErrorCode::kNotFound))) {
+  // Before format version 5, a snapshot in the trash also gives kNotFound.
+  const bool is_absent = has_error(deleted, ErrorCode::kNotFound) &&
+                         context.cluster.get_format_version() >= kFormatVersion5;
+  if (deleted || (!byte_count && is_absent)) {
     co_return byte_count;
   }
   co_return add_remaining_snapshot(byte_count ? deleted.error() : byte_count.error(), name);

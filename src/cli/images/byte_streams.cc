@@ -1,17 +1,37 @@
 #include "cli/images/byte_streams.h"
 
+#include <poll.h>
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
+
+#include "runtime/uring/termination_signal.h"
 
 namespace caldera::cli {
 namespace {
+
+// The event loop cannot report a signal while its thread waits here.
+Status wait_for_descriptor(int descriptor, int16_t events) {
+  std::array entries{pollfd{.fd = get_termination_event(), .events = POLLIN},
+                     pollfd{.fd = descriptor, .events = events}};
+  while (poll(entries.data(), entries.size(), -1) < 0) {
+    if (errno != EINTR) {
+      return make_system_error(errno, "cannot wait for a standard stream");
+    }
+  }
+  return entries.front().revents == 0 ? Status() : make_interruption_error();
+}
 
 class StandardOutput final : public OutputStream {
  public:
   Status append_bytes(ByteSpan bytes) override {
     while (!bytes.empty()) {
+      RETURN_IF_ERROR(wait_for_descriptor(STDOUT_FILENO, POLLOUT));
       const ssize_t byte_count = write(STDOUT_FILENO, bytes.data(), bytes.size());
+      if (byte_count < 0 && errno == EAGAIN) {
+        continue;
+      }
       if (byte_count < 0) {
         return make_system_error(errno, "cannot write the standard output");
       }
@@ -39,6 +59,10 @@ Status check_not_terminal(int descriptor, std::string_view stream_name) {
 
 }  // namespace
 
+std::unexpected<Error> make_interruption_error() {
+  return make_error(ErrorCode::kUnavailable, "interrupted by a signal");
+}
+
 Result<std::unique_ptr<OutputStream>> open_standard_output() {
   RETURN_IF_ERROR(check_not_terminal(STDOUT_FILENO, "output"));
   return std::make_unique<StandardOutput>();
@@ -49,7 +73,11 @@ Status check_standard_input() { return check_not_terminal(STDIN_FILENO, "input")
 Result<size_t> read_standard_input(MutableByteSpan destination) {
   size_t size = 0;
   while (size < destination.size()) {
+    RETURN_IF_ERROR(wait_for_descriptor(STDIN_FILENO, POLLIN));
     const ssize_t byte_count = read(STDIN_FILENO, &destination[size], destination.size() - size);
+    if (byte_count < 0 && errno == EAGAIN) {
+      continue;
+    }
     if (byte_count < 0) {
       return make_system_error(errno, "cannot read the standard input");
     }

@@ -21,6 +21,9 @@ class OutputStream {
   virtual Status commit() = 0;
 };
 
+// The result of a transfer, and of a stream's blocking call, after a termination signal.
+std::unexpected<Error> make_interruption_error();
+
 // Both fail with kInvalidArgument for a terminal.
 Result<std::unique_ptr<OutputStream>> open_standard_output();
 Status check_standard_input();

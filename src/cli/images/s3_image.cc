@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/uring/termination_signal.h"
+
 namespace caldera::cli {
 namespace {
 
@@ -12,6 +14,14 @@ using backup::send_s3_request;
 constexpr uint64_t kMinPartSize = 16 * kMiB;
 constexpr uint64_t kMaxPartCount = 10'000;
 constexpr uint64_t kMaxObjectSize = 5 * kTiB;
+
+// The event loop cannot report a signal while its thread sends the request.
+Result<S3Response> send_until_interrupted(const S3Options& options,
+                                          const backup::S3Request& request) {
+  const std::stop_token stop = get_termination_token();
+  Result<S3Response> response = send_s3_request(options, request, stop);
+  return stop.stop_requested() ? make_interruption_error() : std::move(response);
+}
 
 Status check_names_object(const S3Address& address) {
   if (address.key.empty()) {
@@ -131,7 +141,7 @@ class MultipartUpload final : public OutputStream {
     const std::string number = std::to_string(part_count_ + 1);
     ASSIGN_OR_RETURN(
         const S3Response response,
-        send_s3_request(
+        send_until_interrupted(
             options_,
             {"PUT", address_, {{"partNumber", number}, {"uploadId", upload_id_}}, {}, part_}));
     ++part_count_;
@@ -162,7 +172,7 @@ Result<size_t> read_range(const S3Options& options, const S3Address& address,
   }
   const std::string range = fmt::format("Range: bytes={}-{}", offset, offset + length - 1);
   ASSIGN_OR_RETURN(const S3Response response,
-                   send_s3_request(options, {"GET", address, {}, {range}}));
+                   send_until_interrupted(options, {"GET", address, {}, {range}}));
   if (response.etag != object.etag || response.body.size() != length) {
     return make_error(ErrorCode::kIo, "{} was modified while it was read",
                       format_s3_address(address));

@@ -5,6 +5,7 @@
 #include "metadata/shard/commands.h"
 #include "metadata/shard/mutations.h"
 #include "metadata/shard/queries.h"
+#include "protocol/export_snapshot.h"
 #include "protocol/request_id.h"
 #include "protocol/trash_name.h"
 
@@ -35,8 +36,22 @@ void add_snapshot(ShardState& state, VolumeId id, SnapshotState snapshot) {
   state.volumes.get_mutable(id).snapshots.push_back(std::move(snapshot));
 }
 
+// An export deletes its temporary snapshot also after the volume has moved to the trash.
+Result<const SnapshotState*> get_deletable_snapshot(const ShardState& state,
+                                                    const proto::Target& target) {
+  const VolumeState* const volume = state.volumes.find(VolumeId(target.volume()));
+  if (state.format_version >= kFormatVersion5 && volume != nullptr && is_trash_name(volume->name) &&
+      target.snapshot().starts_with(kExportSnapshotPrefix)) {
+    if (const SnapshotState* const snapshot = volume->find_snapshot(target.snapshot());
+        snapshot != nullptr && !is_after_request(snapshot->request_index, state.request_index)) {
+      return snapshot;
+    }
+  }
+  return state.get_snapshot(target);
+}
+
 Status delete_snapshot(ShardState& state, const proto::Target& target) {
-  ASSIGN_OR_RETURN(const SnapshotState* const snapshot, state.get_snapshot(target));
+  ASSIGN_OR_RETURN(const SnapshotState* const snapshot, get_deletable_snapshot(state, target));
   RETURN_IF_ERROR(state.check_detached(snapshot->attachment));
   release_version(state, snapshot->map, snapshot->version);
   SnapshotList& snapshots = state.volumes.get_mutable(VolumeId(target.volume())).snapshots;

@@ -14,6 +14,7 @@
 #include "runtime/uring/direct_disk.h"
 #include "runtime/uring/ring.h"
 #include "runtime/uring/socket_network.h"
+#include "runtime/uring/termination_signal.h"
 
 namespace caldera {
 namespace {
@@ -76,19 +77,6 @@ Task<> run_posted_functions(uring::Ring& ring, std::shared_ptr<PostedFunctions> 
       function();
     }
   }
-}
-
-// Returns an eventfd that stays readable once SIGTERM or SIGINT has arrived. Unlike a signalfd, it
-// needs no signal mask, which every thread would have to set and child processes would inherit.
-int install_termination_handler() {
-  static const int event = ::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
-  CALDERA_ASSERT(event >= 0);
-  struct sigaction action{};
-  action.sa_flags = SA_RESTART;
-  action.sa_handler = [](int /*signal_number*/) { ::eventfd_write(event, 1); };
-  ::sigaction(SIGTERM, &action, nullptr);
-  ::sigaction(SIGINT, &action, nullptr);
-  return event;
 }
 
 }  // namespace
@@ -160,7 +148,8 @@ Task<Status> EventLoop::run_blocking_call(std::move_only_function<Status()> func
 }
 
 Task<> EventLoop::wait_for_termination_signal() {
-  const int event = install_termination_handler();
+  install_termination_handler();
+  const int event = get_termination_event();
   while (co_await state_->ring->wait_readable(event, nullptr) < 0) {
   }
 }

@@ -59,8 +59,14 @@ def map_volume(host: DeviceHost) -> str:
 
 
 def kill_relays(host: DeviceHost, processes: str) -> None:
-    """`processes` is main or all. systemd starts the next relays."""
-    host.run(f"systemctl kill --signal KILL --kill-whom {processes} 'caldera-relay@*'")
+    """`processes` is main or all. systemd starts the next relays. The relay of a removed device
+    may exit between the listing and the signal."""
+    host.run(f"""units=$(systemctl list-units --plain --no-legend 'caldera-relay@*' | cut -d' ' -f1)
+                 test -n "$units"
+                 for unit in $units; do
+                   systemctl kill --signal KILL --kill-whom {processes} "$unit" ||
+                     test "$(systemctl is-active "$unit")" != active
+                 done""")
 
 
 def check_file_system_grows_and_discards(cluster: Cluster, host: DeviceHost) -> None:

@@ -14,16 +14,20 @@ void RateLimiter::set_limits(const proto::VolumeLimits& limits) {
   }
 }
 
-Duration RateLimiter::admit_request(uint32_t payload_size, Instant now) {
-  return std::max(requests_.take_tokens(1, limits_.iops, limits_.burst, now),
-                  bytes_.take_tokens(payload_size, limits_.bytes_per_second, limits_.burst, now));
+Duration RateLimiter::admit_request(uint32_t payload_size, Instant now, bool is_continuation) {
+  return std::max(
+      is_continuation ? Duration() : requests_.take_tokens(1, limits_.iops, limits_.burst, now),
+      bytes_.take_tokens(payload_size, limits_.bytes_per_second, limits_.burst, now));
 }
 
-Task<> RateLimiter::wait_for_admission(uint32_t payload_size, Duration delay) {
+Task<> RateLimiter::wait_for_admission(uint32_t payload_size, Duration delay,
+                                       bool is_continuation) {
   while (delay > Duration::zero()) {
     const uint64_t change_count = change_count_;
     co_await limits_changed_.wait_for(delay);
-    delay = change_count == change_count_ ? Duration() : admit_request(payload_size, get_time());
+    delay = change_count == change_count_
+                ? Duration()
+                : admit_request(payload_size, get_time(), is_continuation);
   }
 }
 

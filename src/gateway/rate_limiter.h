@@ -17,10 +17,11 @@ class RateLimiter {
 
   // Counts a request with `payload_size` bytes that arrives at `now`, and returns how long it must
   // wait. A request waits only for the debt of earlier ones, so it may be larger than the burst.
-  Duration admit_request(uint32_t payload_size, Instant now);
+  // For a continuation of an earlier request, only the bytes count.
+  Duration admit_request(uint32_t payload_size, Instant now, bool is_continuation = false);
 
   // Waits for the `delay` that admit_request() has just returned, or for that of newer limits.
-  Task<> wait_for_admission(uint32_t payload_size, Duration delay);
+  Task<> wait_for_admission(uint32_t payload_size, Duration delay, bool is_continuation = false);
 
  private:
   struct Limits {

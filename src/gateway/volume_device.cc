@@ -181,13 +181,16 @@ Result<uint64_t> VolumeDevice::refresh_size() {
   return info_.size_bytes;
 }
 
-Duration VolumeDevice::admit_request(uint32_t payload_size) {
+Duration VolumeDevice::admit_request(uint32_t payload_size, bool is_continuation) {
   RateLimiter& limiter = open_volume_->volume.get_limiter();
-  return limiter.is_limited() ? limiter.admit_request(payload_size, get_time()) : Duration();
+  return limiter.is_limited() ? limiter.admit_request(payload_size, get_time(), is_continuation)
+                              : Duration();
 }
 
-Task<> VolumeDevice::wait_for_admission(uint32_t payload_size, Duration delay) {
-  return open_volume_->volume.get_limiter().wait_for_admission(payload_size, delay);
+Task<> VolumeDevice::wait_for_admission(uint32_t payload_size, bool is_continuation,
+                                        Duration delay) {
+  return open_volume_->volume.get_limiter().wait_for_admission(payload_size, delay,
+                                                               is_continuation);
 }
 
 Buffer VolumeDevice::allocate_payload(uint32_t size) {

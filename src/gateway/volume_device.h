@@ -66,8 +66,8 @@ class VolumeDevice final : public nbd::BlockDevice {
   Result<uint64_t> exchange_base_version(uint64_t base_version) override;
   Result<uint64_t> refresh_size() override;
   bool is_isolated() const override;
-  Duration admit_request(uint32_t payload_size) override;
-  Task<> wait_for_admission(uint32_t payload_size, Duration delay) override;
+  Duration admit_request(uint32_t payload_size, bool is_continuation) override;
+  Task<> wait_for_admission(uint32_t payload_size, bool is_continuation, Duration delay) override;
   void start_read(nbd::Operation operation) override { reader_.start_read(std::move(operation)); }
   Buffer allocate_payload(uint32_t size) override;
   void start_write(nbd::Operation operation, Buffer data) override;

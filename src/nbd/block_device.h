@@ -120,11 +120,15 @@ class BlockDevice {
   virtual bool is_isolated() const { return false; }
 
   // Counts a request with `payload_size` bytes against the disk's rate limits, and returns how long
-  // it must wait. The server does not read from the connection in the meantime.
-  virtual Duration admit_request(uint32_t /*payload_size*/) { return {}; }
+  // it must wait. The server does not read from the connection in the meantime. For a continuation
+  // of an earlier request, only the bytes count.
+  virtual Duration admit_request(uint32_t /*payload_size*/, bool /*is_continuation*/) { return {}; }
 
   // Waits for a positive `delay` from admit_request(), which a change of the limits replaces.
-  virtual Task<> wait_for_admission(uint32_t /*payload_size*/, Duration /*delay*/) { co_return; }
+  virtual Task<> wait_for_admission(uint32_t /*payload_size*/, bool /*is_continuation*/,
+                                    Duration /*delay*/) {
+    co_return;
+  }
 
   virtual void start_read(Operation operation) = 0;
 

@@ -42,6 +42,8 @@ Task<Result<ExportInfo>> negotiate(Stream& stream, Handshake handshake) {
       info.description = to_string_view(content);
     } else if (type == InfoType::kSerial) {
       info.serial = to_string_view(content);
+    } else if (type == InfoType::kRateLimits) {
+      info.has_rate_limit_hints = true;
     } else if (type == InfoType::kRoute) {
       info.route = decode_route(to_string_view(content));
     }
@@ -100,7 +102,7 @@ Client::Client(std::unique_ptr<Stream> stream, ExportInfo info)
 }
 
 Task<Result<Buffer>> Client::call(Command command, uint64_t offset, uint32_t length, Buffer data,
-                                  std::optional<uint64_t> explicit_cookie) {
+                                  std::optional<uint64_t> explicit_cookie, bool is_continuation) {
   if (failure_) {
     co_return std::unexpected(*failure_);
   }
@@ -113,7 +115,8 @@ Task<Result<Buffer>> Client::call(Command command, uint64_t offset, uint32_t len
       sent_requests_[cookie].call = nullptr;
     }
   });
-  const RequestHeader header{.flags = 0,
+  const uint16_t flags = is_continuation && info_.has_rate_limit_hints ? kCommandContinuation : 0;
+  const RequestHeader header{.flags = flags,
                              .type = std::to_underlying(command),
                              .cookie = cookie,
                              .offset = offset,
@@ -135,7 +138,8 @@ Client::Progress Client::get_progress() const {
           .is_retry_requested = is_retry_requested_,
           .reply_count = reply_count_,
           .retry_count = retry_count_,
-          .queued_bytes = stream_->get_queued_bytes()};
+          .queued_bytes = stream_->get_queued_bytes(),
+          .throttled_heartbeat_count = throttled_heartbeat_count_};
 }
 
 Task<> Client::wait_for_failure() {
@@ -195,7 +199,9 @@ Task<Status> Client::receive_replies() {
     const uint64_t cookie = header.cookie;
     is_retry_requested_ = header.error == std::to_underlying(ReplyError::kRetry);
     ++(is_retry_requested_ ? retry_count_ : reply_count_);
-    if (header.magic == kSimpleReplyMagic && cookie == kHeartbeatCookie) {
+    if (header.magic == kSimpleReplyMagic &&
+        (cookie == kHeartbeatCookie || cookie == kThrottledHeartbeatCookie)) {
+      throttled_heartbeat_count_ += cookie == kThrottledHeartbeatCookie ? 1 : 0;
       continue;
     }
     const bool is_chunk = header.magic == kChunkMagic;

@@ -22,7 +22,8 @@ struct ExportInfo {
   ExportDescriptor descriptor{};
   std::string description;
   std::optional<Route> route;
-  std::string serial;  // Empty unless the handshake has requested it.
+  std::string serial;                 // Empty unless the handshake has requested it.
+  bool has_rate_limit_hints = false;  // See Extensions.
 };
 
 // A connection to any NBD server, with any number of requests in flight. It does not reconnect.
@@ -34,6 +35,7 @@ class Client {
     uint64_t reply_count = 0;         // With heartbeats, and without EAGAIN.
     uint64_t retry_count = 0;         // Of replies with EAGAIN.
     size_t queued_bytes = 0;
+    uint64_t throttled_heartbeat_count = 0;
   };
 
   // Fails with kNotFound and the server's message if it refuses the export. `start_tls` is
@@ -60,9 +62,10 @@ class Client {
   // ExtentDescriptors of kBlockStatus, which is the only structured reply that it accepts. Error
   // replies become kPermissionDenied, kNoSpace, kInvalidArgument, kBusy or kIo. Once the connection
   // has failed, the error is kUnavailable. An `explicit_cookie` must be unique, and at least
-  // kMinExplicitCookie.
+  // kMinExplicitCookie. `is_continuation` sets kCommandContinuation if the server accepts that.
   Task<Result<Buffer>> call(Command command, uint64_t offset, uint32_t length, Buffer data = {},
-                            std::optional<uint64_t> explicit_cookie = {});
+                            std::optional<uint64_t> explicit_cookie = {},
+                            bool is_continuation = false);
 
   // Sends DISC, and resumes once the server has closed the connection.
   Task<> disconnect();
@@ -97,6 +100,7 @@ class Client {
   uint64_t next_cookie_ = kHeartbeatCookie + 1;
   uint64_t reply_count_ = 0;
   uint64_t retry_count_ = 0;
+  uint64_t throttled_heartbeat_count_ = 0;
   bool is_retry_requested_ = false;
   HashMap<uint64_t, SentRequest> sent_requests_;
   std::optional<Error> failure_;

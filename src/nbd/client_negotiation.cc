@@ -41,6 +41,9 @@ std::string encode_export_request(const Handshake& handshake) {
   if (handshake.is_serial_requested) {
     append_record(info_types, BigUint16(std::to_underlying(InfoType::kSerial)));
   }
+  if (handshake.are_rate_limit_hints_requested) {
+    append_record(info_types, BigUint16(std::to_underlying(InfoType::kRateLimits)));
+  }
   std::string payload;
   append_record(payload, BigUint32(handshake.export_name.size()));
   payload += handshake.export_name;

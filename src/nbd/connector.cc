@@ -224,7 +224,8 @@ Task<Result<Connector::Connection>> Connector::open_export(std::unique_ptr<Strea
                                               .pending_option = export_option_,
                                               .is_liveness_requested = true,
                                               .is_route_requested = gateways_.has_value(),
-                                              .is_serial_requested = gateways_.has_value()}),
+                                              .is_serial_requested = gateways_.has_value(),
+                                              .are_rate_limit_hints_requested = true}),
       open_timeout_);
   if (has_error(client, ErrorCode::kTimeout)) {
     open_timeout_ = std::min(2 * open_timeout_, kMaxOpenTimeout);

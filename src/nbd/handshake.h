@@ -24,6 +24,7 @@ struct Handshake {
   bool is_liveness_requested = false;
   bool is_route_requested = false;
   bool is_serial_requested = false;
+  bool are_rate_limit_hints_requested = false;
   bool omits_export_padding = false;
   bool uses_tls = false;
   bool uses_structured_replies = false;

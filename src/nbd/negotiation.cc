@@ -70,6 +70,7 @@ bool parse_export_request(std::string_view payload, Handshake& handshake) {
   handshake.export_name = parser.take_string();
   handshake.is_description_requested = handshake.is_liveness_requested =
       handshake.is_serial_requested = handshake.is_route_requested = false;
+  handshake.are_rate_limit_hints_requested = false;
   const uint16_t request_count = parser.take_integer<BigUint16>();
   for (uint16_t index = 0; index < request_count && parser.is_valid(); ++index) {
     const auto type = static_cast<InfoType>(parser.take_integer<BigUint16>().value());
@@ -77,6 +78,7 @@ bool parse_export_request(std::string_view payload, Handshake& handshake) {
     handshake.is_liveness_requested |= type == InfoType::kLiveness;
     handshake.is_route_requested |= type == InfoType::kRoute;
     handshake.is_serial_requested |= type == InfoType::kSerial;
+    handshake.are_rate_limit_hints_requested |= type == InfoType::kRateLimits;
   }
   return parser.is_complete();
 }
@@ -274,6 +276,9 @@ void accept_export(Stream& stream, const Handshake& handshake, const BlockDevice
   }
   if (handshake.is_serial_requested && !info.serial.empty()) {
     send_info(stream, option, InfoType::kSerial, to_bytes(info.serial));
+  }
+  if (handshake.are_rate_limit_hints_requested) {
+    send_info(stream, option, InfoType::kRateLimits, {});
   }
   if (std::optional<Route> route =
           handshake.is_route_requested ? device.get_route() : std::nullopt) {

@@ -55,6 +55,9 @@ class Operation {
   // Whether another slice of the same request follows, and does not wait for the end of this one.
   bool has_successor() const;
 
+  // Whether another slice of the same request precedes it.
+  bool is_continuation() const;
+
   // Loads the state that its end modifies into the CPU cache.
   void prefetch_request() const;
 

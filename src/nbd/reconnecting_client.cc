@@ -85,7 +85,8 @@ Task<Result<std::unique_ptr<ReconnectingClient>>> ReconnectingClient::connect(
 
 Task<Result<Buffer>> ReconnectingClient::call(Command command, uint64_t offset, uint32_t length,
                                               Buffer data, std::function<Task<>()> wait_for_space,
-                                              std::optional<uint64_t> cookie) {
+                                              std::optional<uint64_t> cookie,
+                                              bool is_continuation) {
   Modification modification{.offset = offset, .end = offset + length};
   const bool allocates_cookie = !cookie;
   const ScopeExit end_modification([&] {
@@ -112,7 +113,7 @@ Task<Result<Buffer>> ReconnectingClient::call(Command command, uint64_t offset, 
     if (connection_.client && connection_.client->has_failed()) {
       drop_connection({ErrorCode::kUnavailable, "the connection failed while it was idle"});
     }
-    auto result = co_await attempt_call(command, offset, length, data, cookie);
+    auto result = co_await attempt_call(command, offset, length, data, cookie, is_continuation);
     if (!result) {
       may_be_applied = is_modification(command);
       continue;
@@ -213,9 +214,11 @@ Task<> ReconnectingClient::disconnect() {
   }
 }
 
-Task<std::optional<Result<Buffer>>> ReconnectingClient::attempt_call(
-    Command command, uint64_t offset, uint32_t length, Buffer data,
-    std::optional<uint64_t> cookie) {
+Task<std::optional<Result<Buffer>>> ReconnectingClient::attempt_call(Command command,
+                                                                     uint64_t offset,
+                                                                     uint32_t length, Buffer data,
+                                                                     std::optional<uint64_t> cookie,
+                                                                     bool is_continuation) {
   while (!connection_.client) {
     CO_RETURN_IF_ERROR(co_await ensure_connection());
   }
@@ -226,7 +229,7 @@ Task<std::optional<Result<Buffer>>> ReconnectingClient::attempt_call(
   request_sent_.notify_all();
   const std::shared_ptr<Client> connection = connection_.client;
   Result<Buffer> result =
-      co_await connection->call(command, offset, length, std::move(data), cookie);
+      co_await connection->call(command, offset, length, std::move(data), cookie, is_continuation);
   if (!has_error(result, ErrorCode::kUnavailable)) {
     co_return result;
   }
@@ -385,9 +388,14 @@ Task<> ReconnectingClient::detect_silence() {
         (connector_.can_fail_over(connection_) || connection_.get_route()->group_address.empty());
     const bool is_silent =
         lacks_reply && !has_answered_probe && current.queued_bytes >= previous.queued_bytes;
+    const bool is_throttled =
+        current.throttled_heartbeat_count != previous.throttled_heartbeat_count;
     previous = current;
     suspicion = lacks_reply || is_server_isolated_ ? suspicion + kProbeInterval : Duration();
     probe_age_ += probes.empty() || lacks_reply ? Duration() : kProbeInterval;
+    if (is_throttled) {
+      probe_age_ = {};  // A read on another connection would wait for the same limit.
+    }
     silence_ = is_silent ? silence_ + kProbeInterval : Duration();
     if (get_time() >= silence_reset_time_) {
       silence_timeout_count_ = 0;

@@ -71,7 +71,8 @@ class ReconnectingClient {
   // As of the last connection.
   bool has_multiple_guests() const { return description_.ends_with(kMultipleGuestsSuffix); }
 
-  // Whether the server sends heartbeats, but has stopped reading behind a modification.
+  // Whether the server sends heartbeats, but has stopped reading behind a modification, and not
+  // because of a rate limit.
   bool is_blocked_by_writes() const;
 
   // Precedes every modification that has not been sent yet.
@@ -83,7 +84,7 @@ class ReconnectingClient {
   // A caller assigns the `cookie` of all of its modifications, or of none.
   Task<Result<Buffer>> call(Command command, uint64_t offset, uint32_t length, Buffer data = {},
                             std::function<Task<>()> wait_for_space = {},
-                            std::optional<uint64_t> cookie = {});
+                            std::optional<uint64_t> cookie = {}, bool is_continuation = false);
 
   // Waits until the guest's instance owns the disk. Fails with kPermissionDenied if it is fenced.
   Task<Status> acquire_ownership();
@@ -111,7 +112,8 @@ class ReconnectingClient {
   // Like call(), but returns nullopt if the connection fails before the reply.
   Task<std::optional<Result<Buffer>>> attempt_call(Command command, uint64_t offset,
                                                    uint32_t length, Buffer data,
-                                                   std::optional<uint64_t> cookie);
+                                                   std::optional<uint64_t> cookie,
+                                                   bool is_continuation = false);
   // Reconnects if there is no connection. Fails like connect().
   Task<Status> ensure_connection();
   Task<Status> identify_instance(Client& client, uint64_t instance_id);

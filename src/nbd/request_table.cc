@@ -184,6 +184,8 @@ bool Operation::has_successor() const {
   return !empty() && !request_->is_paced && offset_ + length_ < request_->offset + request_->length;
 }
 
+bool Operation::is_continuation() const { return offset_ != request_->offset; }
+
 void Operation::prefetch_request() const {
   if (!empty()) {
     prefetch_object(*request_);

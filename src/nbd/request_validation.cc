@@ -40,7 +40,9 @@ ReplyError validate_request(const RequestHeader& request, const DeviceInfo& info
                             Extensions extensions) {
   const Command command = request.get_command();
   const std::optional<CommandRules> rules = get_rules(command, extensions);
-  if (!rules || (request.flags & ~(rules->allowed_flags | kCommandFua)) != 0) {
+  const uint16_t common_flags =
+      kCommandFua | (extensions.has_rate_limit_hints ? kCommandContinuation : 0);
+  if (!rules || (request.flags & ~(rules->allowed_flags | common_flags)) != 0) {
     return ReplyError::kInvalid;
   }
   if (command == Command::kFlush) {

@@ -13,6 +13,8 @@ struct Extensions {
   // A flush gets ReplyError::kRetry while BlockDevice::is_isolated(). While the server does not
   // read its input, it sends the reply to a flush with kHeartbeatCookie every kHangupCheckInterval.
   bool has_liveness_reports = false;
+  // The client may send kCommandContinuation, and accepts kThrottledHeartbeatCookie.
+  bool has_rate_limit_hints = false;
 };
 
 // Returns the error that the protocol assigns to `request`, or kNone if it may be executed.

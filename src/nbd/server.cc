@@ -78,11 +78,13 @@ Task<Result<NegotiatedExport>> finish_handshake(Stream& stream, Handshake handsh
       accept_export(stream, handshake, **device);
       if (handshake.pending_option != Option::kInfo) {
         const ContextSelection contexts = handshake.get_active_contexts();
-        co_return NegotiatedExport{*std::move(device),
-                                   {.has_structured_replies = handshake.uses_structured_replies,
-                                    .has_allocation_context = contexts.has_allocation,
-                                    .has_dirty_bitmap_context = contexts.dirty_bitmap.has_value(),
-                                    .has_liveness_reports = handshake.is_liveness_requested}};
+        co_return NegotiatedExport{
+            *std::move(device),
+            {.has_structured_replies = handshake.uses_structured_replies,
+             .has_allocation_context = contexts.has_allocation,
+             .has_dirty_bitmap_context = contexts.dirty_bitmap.has_value(),
+             .has_liveness_reports = handshake.is_liveness_requested,
+             .has_rate_limit_hints = handshake.are_rate_limit_hints_requested}};
       }
       device->reset();
     } else if (handshake.pending_option == Option::kExportName ||

@@ -153,9 +153,14 @@ Task<Status> Transmission::receive_requests() {
     const bool has_payload = command == Command::kWrite || (command == Command::kRead && is_valid);
     const uint32_t payload_size = has_payload ? header.length.value() : 0;
     if (command != Command::kFlush) {
-      if (const Duration delay = device_.admit_request(payload_size); delay > Duration::zero()) {
+      const bool is_continuation = extensions_.has_rate_limit_hints && is_valid && has_payload &&
+                                   continuations_.record_request(header);
+      if (const Duration delay = device_.admit_request(payload_size, is_continuation);
+          delay > Duration::zero()) {
         start_hangup_checks();
-        co_await device_.wait_for_admission(payload_size, delay);
+        is_throttled_ = true;
+        co_await device_.wait_for_admission(payload_size, is_continuation, delay);
+        is_throttled_ = false;
       }
     }
     if (command == Command::kFlush || (!is_valid && payload_size == 0)) {
@@ -535,7 +540,10 @@ Task<> Transmission::check_for_hangup() {
       replies_.send_reply_prefix();
     } else if (extensions_.has_liveness_reports && !is_checking_liveness_ && !is_disconnecting_ &&
                streamed_read_ == nullptr && replies_.get_backlog_size() == 0) {
-      replies_.send_status(Command::kFlush, kHeartbeatCookie, get_flush_result());
+      const bool reports_throttling = is_throttled_ && extensions_.has_rate_limit_hints;
+      replies_.send_status(Command::kFlush,
+                           reports_throttling ? kThrottledHeartbeatCookie : kHeartbeatCookie,
+                           get_flush_result());
     }
   }
 }

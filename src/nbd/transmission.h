@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "nbd/continuation_tracker.h"
 #include "nbd/reply_writer.h"
 #include "nbd/server.h"
 #include "runtime/lazy_timer.h"
@@ -77,9 +78,11 @@ class Transmission {
   const DeviceInfo& info_;
   std::unique_ptr<RequestTable> requests_;
   Extensions extensions_;
+  ContinuationTracker continuations_;
   bool is_parsing_request_ = false;
   bool is_receiving_payload_ = false;
   bool is_checking_liveness_ = false;
+  bool is_throttled_ = false;
   bool is_disconnecting_ = false;
   bool is_close_reported_ = false;
   std::vector<WaitingModification> waiting_modifications_;

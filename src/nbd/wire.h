@@ -71,9 +71,10 @@ enum class InfoType : uint16_t {
   kExport = 0,
   kDescription = 2,
   kBlockSize = 3,
-  kLiveness = 0x4343,  // An extension without a reply: see Extensions::has_liveness_reports.
-  kRoute = 0x4344,     // An extension: see route.h. Its client identifies an instance.
-  kSerial = 0x4345,    // An extension: DeviceInfo::serial.
+  kLiveness = 0x4343,    // An extension without a reply: see Extensions::has_liveness_reports.
+  kRoute = 0x4344,       // An extension: see route.h. Its client identifies an instance.
+  kSerial = 0x4345,      // An extension: DeviceInfo::serial.
+  kRateLimits = 0x4346,  // An extension with an empty reply: see Extensions::has_rate_limit_hints.
 };
 
 // Flags of an ExportDescriptor.
@@ -158,6 +159,8 @@ enum class Command : uint16_t {
 
 // The cookie of a reply that answers no request. See Extensions::has_liveness_reports.
 inline constexpr uint64_t kHeartbeatCookie = 0;
+// Replaces it while a request waits for a rate limit. See Extensions::has_rate_limit_hints.
+inline constexpr uint64_t kThrottledHeartbeatCookie = (uint64_t{1} << 63) - 1;
 
 constexpr bool is_modification(Command command) {
   return command == Command::kWrite || command == Command::kTrim ||
@@ -176,6 +179,8 @@ inline constexpr uint16_t kCommandNoHole = 1 << 1;
 inline constexpr uint16_t kCommandDontFragment = 1 << 2;
 inline constexpr uint16_t kCommandRequestOne = 1 << 3;
 inline constexpr uint16_t kCommandFastZero = 1 << 4;
+// An extension: this read or write is a further slice of a guest's request.
+inline constexpr uint16_t kCommandContinuation = 1 << 15;
 
 enum class ReplyError : uint32_t {
   kNone = 0,

@@ -255,18 +255,16 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
   // A gateway does not reach a read behind writes for which it has no memory. Such a read is
   // repeated on a connection without writes.
   Task<> run_read(nbd::Operation operation) {
-    const uint64_t offset = operation.get_offset();
-    const uint32_t length = operation.get_length();
     std::optional<Result<Buffer>> data;
     TaskScope reads;
     if (!client_->is_blocked_by_writes()) {
-      reads.spawn(store_result(client_->call(nbd::Command::kRead, offset, length), data));
+      reads.spawn(store_result(call_read(*client_, operation), data));
     }
     while (!data && !client_->is_blocked_by_writes()) {
       co_await reads.wait_for_next(get_time() + kRetryDelay);
     }
     if (!data) {
-      reads.spawn(store_result(read_on_second_connection(offset, length), data));
+      reads.spawn(store_result(read_on_second_connection(operation), data));
     }
     while (!data) {
       co_await reads.wait_for_next();
@@ -275,12 +273,20 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
     *data ? operation.complete_read({&**data, 1}) : operation.fail(data->error());
   }
 
-  Task<Result<Buffer>> read_on_second_connection(uint64_t offset, uint32_t length) {
+  static Task<Result<Buffer>> call_read(nbd::ReconnectingClient& client,
+                                        const nbd::Operation& operation) {
+    return client.call(nbd::Command::kRead, operation.get_offset(), operation.get_length(),
+                       /*data=*/{}, /*wait_for_space=*/{}, /*cookie=*/{},
+                       operation.is_continuation());
+  }
+
+  Task<Result<Buffer>> read_on_second_connection(const nbd::Operation& operation) {
     CO_RETURN_IF_ERROR(co_await ensure_client(read_client_, nbd::ClientPurpose::kReads));
     // It lacks the later growth of a mapped device.
     nbd::ReconnectingClient& client =
-        offset + length <= read_client_->get_size() ? *read_client_ : *client_;
-    co_return co_await client.call(nbd::Command::kRead, offset, length);
+        operation.get_offset() + operation.get_length() <= read_client_->get_size() ? *read_client_
+                                                                                    : *client_;
+    co_return co_await call_read(client, operation);
   }
 
   Task<> run_write(nbd::Operation operation, Buffer data) {
@@ -319,10 +325,10 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
                                          client_->get_base_version());
     }
     const nbd::Command command = data.empty() ? nbd::Command::kWriteZeroes : nbd::Command::kWrite;
-    CO_RETURN_IF_ERROR(
-        co_await client_->call(command, operation.get_offset(), operation.get_length(),
-                               std::move(data), std::bind_front(&GuestDevice::wait_for_space, this),
-                               info_.allows_multiple_connections ? cookie : std::nullopt));
+    CO_RETURN_IF_ERROR(co_await client_->call(
+        command, operation.get_offset(), operation.get_length(), std::move(data),
+        std::bind_front(&GuestDevice::wait_for_space, this),
+        info_.allows_multiple_connections ? cookie : std::nullopt, operation.is_continuation()));
     if (cookie) {
       write_ids_->record_success(*cookie);
     }

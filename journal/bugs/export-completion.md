@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| Two overlapping exports both succeeded. | Ceph 16 ignores `If-None-Match` in a completion. | Each takes a lock object with a conditional `PUT`, and checks the name again. |
+| Two overlapping exports both succeeded. | Ceph 16 ignores `If-None-Match` in a completion. | Each takes a [lock](export-to-versioned-bucket.md), and checks the name again. |
 | Status 0, and no object | A truncated response with status 200 had no `Error`, which counted as success. | A request names its result element, and is repeated without it. That covers listings too. |
 | A finished upload failed after an embedded `InternalError`, slow white space or a lost response. | No retry, a limit of one byte a second, and no check | Any byte is progress. After `NoSuchUpload`, an object of the right size under the lock is the export's own. |
 | One silent connection failed a restore. | An attempt had the timeout of all attempts. | There are at least two. |

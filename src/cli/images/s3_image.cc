@@ -1,7 +1,10 @@
 #include "cli/images/s3_image.h"
 
 #include <algorithm>
+#include <optional>
 
+#include "backup/s3_store.h"
+#include "base/checksum.h"
 #include "runtime/uring/termination_signal.h"
 
 namespace caldera::cli {
@@ -31,33 +34,34 @@ Status check_names_object(const S3Address& address) {
   return {};
 }
 
-// Some servers ignore If-None-Match in the completion of an upload, so exports that complete the
-// same object exclude each other with this one.
-S3Address get_lock_address(const S3Address& address) {
-  return {address.bucket, address.key + ".caldera-lock"};
+// Some servers ignore If-None-Match, so exports that complete the same object exclude each other:
+// each creates an entry in this directory, and continues only if a listing then shows no other.
+std::string format_lock_directory(const S3Address& address) {
+  return address.key + ".caldera-lock";
 }
 
-std::unexpected<Error> make_lock_error(const S3Address& address) {
-  return make_error(ErrorCode::kAlreadyExists,
-                    "another export is completing {}; if none is running, delete {}",
-                    format_s3_address(address), format_s3_address(get_lock_address(address)));
-}
-
-Result<bool> has_object(const S3Options& options, const S3Address& address) {
-  const auto object = send_s3_request(options, {"HEAD", address});
-  if (has_error(object, ErrorCode::kNotFound)) {
-    return false;
+Status check_no_other_lock(const S3Options& options, const S3Address& address,
+                           const std::string& own_entry = "") {
+  const auto store = backup::make_s3_store(options, {address.bucket});
+  const std::string directory = format_lock_directory(address);
+  ASSIGN_OR_RETURN(const auto entries, store->list_directory(directory, {}));
+  for (const std::string& entry : entries) {
+    if (entry != own_entry) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        "another export is completing {}; if none is running, delete {}/{}",
+                        format_s3_address(address), store->format_address(directory), entry);
+    }
   }
-  RETURN_IF_ERROR(object);
-  return true;
+  return {};
 }
 
 Status check_object_absent(const S3Options& options, const S3Address& address) {
-  ASSIGN_OR_RETURN(const bool exists, has_object(options, address));
-  if (exists) {
-    return make_error(ErrorCode::kAlreadyExists, "{} already exists", format_s3_address(address));
+  const auto object = send_s3_request(options, {"HEAD", address});
+  if (has_error(object, ErrorCode::kNotFound)) {
+    return {};
   }
-  return {};
+  RETURN_IF_ERROR(object);
+  return make_error(ErrorCode::kAlreadyExists, "{} already exists", format_s3_address(address));
 }
 
 class MultipartUpload final : public OutputStream {
@@ -73,8 +77,8 @@ class MultipartUpload final : public OutputStream {
       options_.timeout = 2s;
       std::ignore = send_s3_request(options_, {"DELETE", address_, {{"uploadId", upload_id_}}});
     }
-    if (has_lock_) {
-      std::ignore = send_s3_request(options_, {"DELETE", get_lock_address(address_)});
+    if (lock_address_) {
+      std::ignore = send_s3_request(options_, {"DELETE", *lock_address_});
     }
   }
 
@@ -100,21 +104,11 @@ class MultipartUpload final : public OutputStream {
   }
 
  private:
-  // The contents tell whether a repeated request has met the lock of its own first attempt.
   Status acquire_lock() {
-    const S3Address lock_address = get_lock_address(address_);
-    const auto creation =
-        send_s3_request(options_, {"PUT", lock_address, {}, {"If-None-Match: *"}, upload_id_});
-    if (!has_error(creation, ErrorCode::kAlreadyExists)) {
-      RETURN_IF_ERROR(creation);
-      has_lock_ = true;
-    }
-    const auto lock = send_s3_request(options_, {"GET", lock_address});
-    if (!has_error(lock, ErrorCode::kNotFound)) {
-      RETURN_IF_ERROR(lock);
-    }
-    has_lock_ = lock && lock->body == upload_id_;
-    return has_lock_ ? Status() : make_lock_error(address_);
+    const std::string entry = fmt::format("{:08x}", compute_checksum(to_bytes(upload_id_)));
+    lock_address_ = S3Address{address_.bucket, format_lock_directory(address_) + "/" + entry};
+    RETURN_IF_ERROR(send_s3_request(options_, {"PUT", *lock_address_}));
+    return check_no_other_lock(options_, address_, entry);
   }
 
   Status complete_upload() {
@@ -160,7 +154,7 @@ class MultipartUpload final : public OutputStream {
   uint32_t part_count_ = 0;
   std::string part_list_;
   uint64_t uploaded_bytes_ = 0;
-  bool has_lock_ = false;
+  std::optional<S3Address> lock_address_;
   bool is_committed_ = false;
 };
 
@@ -200,10 +194,7 @@ Result<std::unique_ptr<OutputStream>> create_s3_image(const S3Options& options,
                       size_bytes, kMaxObjectSize);
   }
   RETURN_IF_ERROR(check_object_absent(options, address));
-  ASSIGN_OR_RETURN(const bool is_locked, has_object(options, get_lock_address(address)));
-  if (is_locked) {
-    return make_lock_error(address);
-  }
+  RETURN_IF_ERROR(check_no_other_lock(options, address));
   ASSIGN_OR_RETURN(
       const S3Response response,
       send_s3_request(

@@ -7,16 +7,13 @@ import threading
 import pytest
 
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.s3_mock import S3Mock
 from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import TIMEOUT_SECONDS
 from test_s3_faults import is_completion, write_config
 
-KNOWN_ISSUE = expect_failure("an export does not test whether its lock's PUT is conditional")
 
-
-@pytest.mark.parametrize("is_versioned", [False, pytest.param(True, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("is_versioned", [False, True])
 def test_one_of_two_overlapping_exports_succeeds(start_cluster, scratch_directory, monkeypatch,
                                                  is_versioned):
     cluster = start_cluster(**SMALL_CLUSTER)
@@ -51,5 +48,5 @@ def test_one_of_two_overlapping_exports_succeeds(start_cluster, scratch_director
         assert is_first_uploading.wait(TIMEOUT_SECONDS)
         statuses = [run_export("large", is_second_completing), first.result()]
 
-    assert is_versioned or 0 in statuses
-    check_promise(statuses != [0, 0], "both exports succeed, and one replaces the other's image")
+    assert 0 in statuses
+    assert statuses != [0, 0], "both exports succeed, and one replaces the other's image"

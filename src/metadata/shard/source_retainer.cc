@@ -183,6 +183,7 @@ Task<> SourceRetainer::run_release_loop() {
     const Status view_status = co_await cluster_.refresh_view(get_time() + kRequestTimeout);
     co_await release_sources(select_unneeded_sources(view_status.has_value()));
     if (view_status) {
+      co_await release_sources(select_partly_confirmed_sources());
       co_await release_sources(select_sources_for_space());
     }
     co_await release_for_other_shards();
@@ -245,7 +246,8 @@ proto::ReleaseSources SourceRetainer::select_unneeded_sources(bool has_current_v
 // The view lacks this for as long as any shard is down.
 Task<> SourceRetainer::update_partly_confirmed_disks() {
   std::vector<NodeId> nodes;
-  if (is_space_exhausted()) {
+  if (is_space_exhausted() ||
+      (!partly_confirmed_disks_.empty() && !is_above_high_watermark(measure_space(cluster_)))) {
     for (const auto& [id, node] : cluster_.get_storage_nodes()) {
       if (awaits_reconciliation(node.info) && !node.info.accepts_data_loss()) {
         nodes.push_back(id);
@@ -264,6 +266,30 @@ Task<> SourceRetainer::update_partly_confirmed_disks() {
 
 bool SourceRetainer::is_space_exhausted() const {
   return is_critical(measure_space(cluster_)) || is_table_full();
+}
+
+bool SourceRetainer::is_partly_confirmed(const proto::StorageNodeInfo& info) const {
+  return awaits_reconciliation(info) && partly_confirmed_disks_.contains(NodeId(info.id()));
+}
+
+// Releasing them in steps would keep writes throttled for the whole outage.
+proto::ReleaseSources SourceRetainer::select_partly_confirmed_sources() const {
+  proto::ReleaseSources request;
+  if (partly_confirmed_disks_.empty()) {
+    return request;
+  }
+  const NodePredicate is_reliable = [this](const proto::StorageNodeInfo& info) {
+    return is_confirmed(info) || is_partly_confirmed(info);
+  };
+  for (const auto& [key, record] : state_.sources.get_records()) {
+    if (const std::optional<Chunk> chunk = state_.find_chunk(key.second);
+        chunk && is_releasable(key, *record) &&
+        has_enough_fragments(cluster_, *chunk, is_reliable) &&
+        std::cmp_less(request.items_size(), kMaxReleaseCount)) {
+      add_item(request, key);
+    }
+  }
+  return request;
 }
 
 bool SourceRetainer::is_table_full() const {
@@ -289,8 +315,7 @@ proto::ReleaseSources SourceRetainer::select_sources_for_space() const {
     return request;
   }
   const NodePredicate is_reliable = [this](const proto::StorageNodeInfo& info) {
-    return is_confirmed_or_accepted(info) ||
-           (awaits_reconciliation(info) && partly_confirmed_disks_.contains(NodeId(info.id())));
+    return is_confirmed_or_accepted(info) || is_partly_confirmed(info);
   };
   std::vector<SourceTable::Key> keys;
   for (const auto& [key, record] : state_.sources.get_records()) {

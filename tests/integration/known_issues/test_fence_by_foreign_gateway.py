@@ -1,4 +1,4 @@
-"""A gateway of another cluster, with release 0.4.0, uses the address of a guest's URI for a time."""
+"""A gateway of 0.4.0 of another cluster temporarily uses the address of a guest's URI."""
 
 import pytest
 

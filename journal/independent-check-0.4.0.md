@@ -23,7 +23,7 @@ The checker in `promises` does not model two clients of one attachment, handover
 
 ## Bugs
 
-No run lost an acknowledged write or returned a stale read. [Known issues](../docs/known-issues.md) lists those that are still open.
+No run lost an acknowledged write or returned a stale read. [Known issues](../README.md#known-issues) lists those that are still open.
 
 | | Bug | Found by | Test |
 |---|---|---|---|

@@ -1,5 +1,6 @@
 """Expected failures, for the open bugs that the README lists."""
 
+import subprocess
 import time
 from collections.abc import Callable
 
@@ -10,14 +11,22 @@ class BrokenPromiseError(AssertionError):
     """The outcome that a bug causes, as opposed to a failure of the steps that lead to it."""
 
 
-def expect_failure(reason: str) -> pytest.MarkDecorator:
-    """Excuses only a failed check_promise(). A pass is allowed, since some bugs depend on races."""
-    return pytest.mark.xfail(raises=BrokenPromiseError, reason=reason)
+def expect_failure(reason: str, is_strict: bool = False) -> pytest.MarkDecorator:
+    """Excuses only a failed check_promise().
+
+    With `is_strict`, a pass fails the test. Omit it only if a race or the timing can hide the bug.
+    """
+    return pytest.mark.xfail(raises=BrokenPromiseError, reason=reason, strict=is_strict)
 
 
 def check_promise(condition: object, violation: str) -> None:
     if not condition:
         raise BrokenPromiseError(violation)
+
+
+def check_command(result: subprocess.CompletedProcess[str]) -> None:
+    """The promise is that the command of `result` succeeds."""
+    check_promise(result.returncode == 0, f"exit status {result.returncode}: {result.stderr}")
 
 
 def check_promise_within(timeout_seconds: float, condition: Callable[[], object],

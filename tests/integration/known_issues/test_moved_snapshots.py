@@ -1,0 +1,61 @@
+"""The snapshots of a volume that has moved between shards keep sharing their blocks."""
+
+import pytest
+
+from harness.client import BLOCK_SIZE, ModelClient
+from harness.cluster import MIB
+from harness.known_issue import check_promise, expect_failure
+from harness.scenarios import SMALL_CLUSTER
+from harness.waiting import wait_until
+
+SHARD_COUNT = 3
+DATA_SIZE = 8 * MIB
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(**SMALL_CLUSTER | {"shards": SHARD_COUNT, "disk_size": "64M"})
+
+
+def get_shard(cluster, name):
+    return cluster.run_json("volume", "info", name)["shard"]
+
+
+def move_to_next_shard(cluster, name):
+    cluster.run("volume", "move", name, "--shard", get_shard(cluster, name) % SHARD_COUNT + 1)
+
+
+def get_total_usage(cluster):
+    return wait_until(lambda: (total := cluster.run_json("volume", "usage", "--total"))
+                      ["usage_current"] and total, "the usage is current")
+
+
+def create_snapshots(cluster, apply_change):
+    """Creates 10 that differ in one block, and calls `apply_change` with the name of each."""
+    cluster.run("volume", "create", "vm", "--size", 2 * DATA_SIZE)
+    for index in range(10):
+        ModelClient(cluster.attach("vm")).write_at(0, BLOCK_SIZE if index else DATA_SIZE)
+        cluster.run("volume", "detach", "vm", "--force")
+        cluster.run("snapshot", "create", f"vm@s{index}")
+        apply_change(f"vm@s{index}")
+
+
+def check_single_copy(cluster, *command):
+    initial_bytes = get_total_usage(cluster)["used_bytes"]
+    cluster.run(*command, "--wait")
+    added_bytes = get_total_usage(cluster)["used_bytes"] - initial_bytes
+    check_promise(added_bytes <= 1.5 * DATA_SIZE, f"{added_bytes} bytes were added for {DATA_SIZE}")
+
+
+@expect_failure("snapshots with a rollback between them are no siblings", is_strict=True)
+def test_shard_removal_after_rollbacks_copies_the_data_once(cluster):
+    create_snapshots(cluster, lambda name: cluster.run("snapshot", "rollback", name, "--yes"))
+
+    check_single_copy(cluster, "metadata", "remove-shard", get_shard(cluster, "vm"))
+
+
+@expect_failure("snapshots with a move between them are no siblings", is_strict=True)
+def test_flattening_after_moves_copies_the_data_once(cluster):
+    create_snapshots(cluster, lambda _name: move_to_next_shard(cluster, "vm"))
+
+    check_single_copy(cluster, "volume", "flatten", "vm")

@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "cli/terminal.h"
+#include "nbd/refusal.h"
 #include "nbd/wire.h"
 #include "protocol/client_tag.h"
 #include "protocol/volume_serial.h"
@@ -74,7 +75,63 @@ std::string format_libvirt_disk(const relay::RelayEndpoint& endpoint, size_t ind
                      disk.is_read_only ? "\n  <readonly/>" : "");
 }
 
+// Also asks the gateways that the attachment's relays on this host have learned.
+Result<HypervisorDisk> query_disk(const std::string& uri, const std::string& authority_certificate,
+                                  const std::vector<std::string>& failover_addresses) {
+  ASSIGN_OR_RETURN(const nbd::Uri parsed_uri, nbd::parse_uri(uri));
+  nbd::KnownGateways gateways{.addresses = failover_addresses};
+  bool changes_domain_uri = false;
+  for (const bool is_read_only : {false, true}) {
+    ASSIGN_OR_RETURN(
+        const auto relay,
+        relay::Relay::select_for_uri(parsed_uri, is_read_only, /*may_have_older_settings=*/false));
+    std::ranges::copy(relay.load_known_gateways(), std::back_inserter(gateways.addresses));
+    if (gateways.cluster_tag.empty()) {
+      gateways.cluster_tag = relay.load_cluster_tag();
+    }
+    if (const auto config = relay.load_config(); config && !is_read_only) {
+      changes_domain_uri =
+          !relay.find_volume_link().empty() && std::ranges::count(config->uris, uri) == 0;
+    }
+  }
+  HypervisorDisk disk{.uri = uri, .failover_addresses = gateways.addresses, .is_new_client = false};
+  const auto info = relay::query_export(
+      uri, authority_certificate,
+      gateways.addresses.empty() ? std::nullopt : std::optional(gateways), kQueryTimeout);
+  if (info) {
+    disk.is_read_only = (info->descriptor.flags & nbd::kExportReadOnly) != 0;
+    disk.serial = is_volume_serial(info->serial) ? info->serial : "";
+  } else if (changes_domain_uri) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the volume's libvirt domain would use this URI, and no gateway has "
+                      "confirmed that it is writable: {}",
+                      info.error());
+  } else {
+    print_notice(fmt::format(
+        "The settings assume a writable URI, lack a serial number and end with the attachment, "
+        "because its gateway did not confirm its flags: {}.",
+        info.error()));
+  }
+  return disk;
+}
+
 }  // namespace
+
+void add_failover_address_option(Command& command, std::vector<std::string>& addresses) {
+  command.add_repeated_text("--failover-address", addresses,
+                            "One of the attach's failover_addresses, in case the URI's is down");
+}
+
+Status validate_failover_addresses(const std::vector<std::string>& addresses) {
+  for (const std::string& address : addresses) {
+    if (address.starts_with('/') || address.find_first_of(" \t\r\n") != std::string::npos ||
+        !parse_address(address)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "invalid --failover-address {:?}: expected HOST:PORT", address);
+    }
+  }
+  return {};
+}
 
 Status validate_relay_uri(const std::string& text, const std::string& authority_certificate) {
   ASSIGN_OR_RETURN(const nbd::Uri uri, nbd::parse_uri(text));
@@ -86,23 +143,17 @@ Status validate_relay_uri(const std::string& text, const std::string& authority_
   return {};
 }
 
-Result<std::vector<HypervisorDisk>> query_disks(const std::vector<std::string>& uris,
-                                                const std::string& authority_certificate) {
+Result<std::vector<HypervisorDisk>> query_disks(
+    const std::vector<std::string>& uris, const std::string& authority_certificate,
+    const std::vector<std::string>& failover_addresses) {
+  RETURN_IF_ERROR(validate_failover_addresses(failover_addresses));
   for (const std::string& uri : uris) {
     RETURN_IF_ERROR(validate_relay_uri(uri, authority_certificate));
   }
   std::vector<HypervisorDisk> disks;
   for (const std::string& uri : uris) {
-    HypervisorDisk& disk = disks.emplace_back(HypervisorDisk{.uri = uri, .is_new_client = false});
-    if (const auto info = relay::query_export(uri, authority_certificate, kQueryTimeout)) {
-      disk.is_read_only = (info->descriptor.flags & nbd::kExportReadOnly) != 0;
-      disk.serial = is_volume_serial(info->serial) ? info->serial : "";
-    } else {
-      print_notice(fmt::format(
-          "The settings assume a writable URI, lack a serial number and end with the attachment, "
-          "because its gateway did not confirm its flags: {}.",
-          info.error()));
-    }
+    ASSIGN_OR_RETURN(disks.emplace_back(),
+                     query_disk(uri, authority_certificate, failover_addresses));
   }
   return disks;
 }
@@ -161,11 +212,10 @@ Status HypervisorSettings::start_relays_and_print(const std::vector<HypervisorDi
                      add_uri_to_relay(relay, disk.uri, authority_certificate, socket_owner_));
     ASSIGN_OR_RETURN(const auto named_relay, relay::Relay::from_uri(uri, disk.is_read_only));
     ASSIGN_OR_RETURN(endpoint.socket_path, link_relay_socket(relay, named_relay));
-    if (!disk.failover_addresses.empty()) {
-      relay.store_known_gateways(disk.failover_addresses);
-    }
+    relay.add_known_gateways(disk.failover_addresses);
     // Any format creates the link, because a domain may migrate to this host.
     if (!disk.serial.empty()) {
+      relay.store_cluster_tag(nbd::extract_cluster_tag(disk.serial));
       const Result<std::string> link_path =
           link_volume_socket(relay, disk.serial, disk.is_read_only);
       if (is_for_libvirt_ && link_path) {

@@ -19,6 +19,10 @@ struct HypervisorArguments {
 // Adds the options of `arguments` other than --format.
 void add_hypervisor_options(Command& command, HypervisorArguments& arguments);
 
+// For the commands that read URIs from stdin.
+void add_failover_address_option(Command& command, std::vector<std::string>& addresses);
+Status validate_failover_addresses(const std::vector<std::string>& addresses);
+
 // Fails unless a relay can serve the URI `text`.
 Status validate_relay_uri(const std::string& text, const std::string& authority_certificate);
 
@@ -30,9 +34,11 @@ struct HypervisorDisk {
   bool is_new_client = true;                    // No other host has received `uri`.
 };
 
-// Asks the gateway of each URI, and prints a notice for one that does not answer.
+// Asks the gateways of each URI, and prints a notice if none answers. That is kUnavailable instead
+// if the URI would become the last one of a volume's libvirt domain, because it may be read-only.
 Result<std::vector<HypervisorDisk>> query_disks(const std::vector<std::string>& uris,
-                                                const std::string& authority_certificate);
+                                                const std::string& authority_certificate,
+                                                const std::vector<std::string>& failover_addresses);
 
 class HypervisorSettings {
  public:

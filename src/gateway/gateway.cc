@@ -205,8 +205,9 @@ Task<> Gateway::run_volume(std::shared_ptr<OpenVolume> open_volume) {
   co_await open_volume->writer.wait_until_idle();
   co_await open_volume->lock.wait_until_idle();
   // An idle relay then reconnects to the new holder, where its guest prevents a detach.
+  // kNotFound: the attachment is current, but this gateway is no longer in its group.
   if (const auto lease = co_await open_volume->volume.wait_for_lease();
-      has_error(lease, ErrorCode::kConflict)) {
+      has_error(lease, ErrorCode::kConflict) || has_error(lease, ErrorCode::kNotFound)) {
     co_await yield_to_loop();  // Sends the last replies.
     for (ClientConnection& connection : open_volume->connections) {
       connection.transmission.end_connection(std::unexpected(lease.error()));

@@ -47,6 +47,7 @@ Task<Result<Response>> send_holder_request(ClusterClient& cluster, const Gateway
   request.set_client(name.client.value);
   proto::OpenAttachmentRequest& sender = *request.mutable_sender();
   sender.set_secret(name.secret);
+  sender.set_gateway(options.name);
   sender.set_group(options.group.name);
   sender.set_nbd_address(options.group.member_address);
   for (AttachmentLocation location(name);;) {

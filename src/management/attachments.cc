@@ -35,6 +35,8 @@ struct Gateways {
 struct ExistingAttachment {
   std::string gateway;  // Empty if detached.
   bool is_shared = false;
+  std::string default_group;  // Empty before format version 5.
+  std::string holder;
 };
 
 Task<Result<Gateways>> load_gateways(Context context) {
@@ -145,6 +147,32 @@ Result<std::string> select_running_gateway(const Gateways& gateways, const Targe
   return name != fenced_gateway ? name : names[(position + 1) % names.size()];
 }
 
+bool is_gateway_removed(const Gateways& gateways, const ExistingAttachment& existing) {
+  return !existing.default_group.empty() && !gateways.endpoints.contains(existing.gateway);
+}
+
+// Returns the member of the default group of `existing` that replaces its removed gateway. The
+// holder is preferred, because it forwards no connection.
+Result<std::string> select_replacement_gateway(const Gateways& gateways, const Target& target,
+                                               const ExistingAttachment& existing,
+                                               const AttachOptions& options) {
+  std::vector<std::string> names;
+  for (const auto& [name, endpoint] : gateways.endpoints) {
+    if (endpoint.is_up && endpoint.failover_group == existing.default_group &&
+        options.gateway.value_or(name) == name) {
+      names.push_back(name);
+    }
+  }
+  if (names.empty()) {
+    return make_error(ErrorCode::kConflict,
+                      "'{}' is attached at the removed gateway '{}', and needs a running gateway "
+                      "of the group {}: detach it first, or force the attach",
+                      target.name, existing.gateway, existing.default_group);
+  }
+  return std::ranges::count(names, existing.holder) != 0 ? existing.holder
+                                                         : names[target.id.volume() % names.size()];
+}
+
 Result<std::vector<Attachment>> assign_gateways(const Gateways& gateways, const Targets& targets,
                                                 std::span<const ExistingAttachment> existing,
                                                 const AttachOptions& options) {
@@ -156,8 +184,13 @@ Result<std::vector<Attachment>> assign_gateways(const Gateways& gateways, const 
     std::string& gateway = attachments[index].gateway;
     attachments[index].name = targets[index].name;
     if (!existing[index].gateway.empty() && !options.is_forced) {
-      RETURN_IF_ERROR(check_compatible(targets[index], existing[index], options));
       gateway = existing[index].gateway;
+      if (is_gateway_removed(gateways, existing[index])) {
+        ASSIGN_OR_RETURN(gateway, select_replacement_gateway(gateways, targets[index],
+                                                             existing[index], options));
+      }
+      RETURN_IF_ERROR(
+          check_compatible(targets[index], {gateway, existing[index].is_shared}, options));
     } else if (options.gateway) {
       gateway = *options.gateway;
     } else {
@@ -233,16 +266,30 @@ std::string format_uri(const NbdEndpoint& endpoint, std::string_view export_name
                            export_name);
 }
 
-std::vector<std::string> list_failover_addresses(const Gateways& gateways,
-                                                 const std::string& name) {
+// A gateway whose `nbd_tls` has changed cannot forward a connection to a holder in the old mode.
+const std::string& select_uri_gateway(const Gateways& gateways, const std::string& name,
+                                      const ExistingAttachment& existing) {
+  const auto holder = gateways.endpoints.find(existing.holder);
+  return holder != gateways.endpoints.end() && !existing.default_group.empty() &&
+                 holder->second.is_up && holder->second.failover_group == existing.default_group &&
+                 holder->second.requires_tls != gateways.endpoints.at(name).requires_tls
+             ? existing.holder
+             : name;
+}
+
+std::vector<std::string> list_failover_addresses(const Gateways& gateways, const std::string& name,
+                                                 const ExistingAttachment& existing) {
   constexpr size_t kMaxAddressCount = 8;
-  const std::string& group = gateways.endpoints.at(name).failover_group;
+  const NbdEndpoint& endpoint = gateways.endpoints.at(name);
+  const std::string& group =
+      is_default_group(endpoint.failover_group) ? endpoint.failover_group : existing.default_group;
   std::vector<std::string> addresses;
   for (const auto& [other_name, other] : gateways.endpoints) {
     if (!is_default_group(group) || addresses.size() == kMaxAddressCount) {
       break;
     }
-    if (other.is_up && other.failover_group == group && other_name != name) {
+    if (other.is_up && other.failover_group == group && other_name != name &&
+        other.requires_tls == endpoint.requires_tls) {
       addresses.push_back(other.address);
     }
   }
@@ -256,6 +303,9 @@ Task<Result<std::vector<Attachment>>> attach_targets(Context context, const Targ
   CO_ASSIGN_OR_RETURN(const Gateways gateways, co_await load_gateways(context));
   CO_ASSIGN_OR_RETURN(auto attachments,
                       co_await assign_reachable_gateways(gateways, targets, existing, options));
+  if (options.is_forced) {
+    existing.assign(targets.size(), {});
+  }
   std::string secrets(2 * targets.size() * kAttachmentSecretSize, '\0');
   context.cluster.get_runtime().random.generate_secret(std::as_writable_bytes(std::span(secrets)));
   proto::AttachRequest prototype;
@@ -269,6 +319,13 @@ Task<Result<std::vector<Attachment>>> attach_targets(Context context, const Targ
         auto& item = *request.add_items();
         *item.mutable_target() = targets[index].id;
         item.set_gateway(attachments[index].gateway);
+        if (const std::string& group = gateways.endpoints.at(item.gateway()).failover_group;
+            is_default_group(group) && context.cluster.get_format_version() >= kFormatVersion5) {
+          item.set_default_group(group);
+        }
+        if (is_gateway_removed(gateways, existing[index])) {
+          item.set_removed_gateway(existing[index].gateway);
+        }
         item.set_secret(secrets.substr(index * kAttachmentSecretSize, kAttachmentSecretSize));
         item.set_client_key(secrets.substr((targets.size() + index) * kAttachmentSecretSize,
                                            kAttachmentSecretSize));
@@ -282,6 +339,8 @@ Task<Result<std::vector<Attachment>>> attach_targets(Context context, const Targ
         // The response to a repeated request names the gateway that the first attempt chose.
         RETURN_IF_ERROR(check_gateway_exists(gateways, result.gateway()));
         attachments[index].gateway = result.gateway();
+        const std::string& uri_gateway =
+            select_uri_gateway(gateways, result.gateway(), existing[index]);
         attachments[index].id =
             AttachmentId(qualify_identifier(targets[index].shard, result.attachment()));
         attachments[index].client = get_client_number(ClientId(result.client()));
@@ -295,14 +354,14 @@ Task<Result<std::vector<Attachment>>> attach_targets(Context context, const Targ
                   ? format_volume_serial(context.cluster.get_cluster_uuid(), target.volume())
                   : "";
           attachments[index].failover_addresses =
-              list_failover_addresses(gateways, result.gateway());
+              list_failover_addresses(gateways, uri_gateway, existing[index]);
         }
         const ExportName name{targets[index].shard, AttachmentId(result.attachment()),
                               result.secret(), ClientId(result.client())};
         const FormatVersion version = context.cluster.get_format_version();
         // Release 0.4.0 would start a second relay for an attachment's name in another shard.
         attachments[index].uri =
-            format_uri(gateways.endpoints.at(result.gateway()),
+            format_uri(gateways.endpoints.at(uri_gateway),
                        format_export_name(
                            version < kFormatVersion5 ? get_original_name(name) : name, version));
         return {};
@@ -324,7 +383,8 @@ Task<Result<std::vector<Attachment>>> attach_volumes(Context context,
   std::vector<ExistingAttachment> existing;
   existing.reserve(volumes.size());
   for (const proto::VolumeInfo& volume : volumes) {
-    existing.push_back({volume.gateway(), volume.is_shared()});
+    existing.push_back(
+        {volume.gateway(), volume.is_shared(), volume.default_group(), volume.holder()});
   }
   co_return co_await attach_targets(context, targets, std::move(existing), std::move(options));
 }
@@ -340,7 +400,7 @@ Task<Result<std::vector<Attachment>>> attach_snapshots(Context context,
   std::vector<ExistingAttachment> existing;
   existing.reserve(snapshots.size());
   for (const proto::SnapshotInfo& snapshot : snapshots) {
-    existing.push_back({snapshot.gateway()});
+    existing.push_back({.gateway = snapshot.gateway(), .default_group = snapshot.default_group()});
   }
   options.is_shared = false;
   co_return co_await attach_targets(context, targets, std::move(existing), std::move(options));
@@ -379,7 +439,8 @@ Task<Status> move_volumes(Context context, std::vector<std::string> names, std::
     }
   }
   for (const proto::VolumeInfo& volume : volumes) {
-    if (!endpoints.contains(volume.gateway()) && !context.is_replay()) {
+    if (!endpoints.contains(volume.gateway()) && volume.default_group() != request.group() &&
+        !context.is_replay()) {
       co_return make_error(ErrorCode::kConflict, "'{}' is not attached at gateway group '{}'",
                            volume.name(), request.group());
     }

@@ -38,6 +38,7 @@ Json make_attachment_json(const Attachment& attachment) {
   return {{"name", attachment.name},
           {"gateway", attachment.gateway},
           {"uri", attachment.uri},
+          {"failover_addresses", attachment.failover_addresses},
           {"attachment_id", make_attachment_id_json(attachment.id)},
           {"client", attachment.client.value},
           {"owner", attachment.owner ? Json(attachment.owner->value) : Json()}};

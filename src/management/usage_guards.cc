@@ -162,7 +162,10 @@ Task<Status> check_no_volume_attached(Context context, std::vector<std::string> 
   CO_ASSIGN_OR_RETURN(const std::vector<VolumeInfo> volumes, co_await list_volumes(context));
   std::vector<std::string> attachments;
   for (const VolumeInfo& volume : volumes) {
-    if (volume.gateway && endpoints.contains(*volume.gateway)) {
+    // From format version 5, the next attach assigns a volume that has failed over a new gateway.
+    const bool has_failed_over = context.cluster.get_format_version() >= kFormatVersion5 &&
+                                 volume.holder && std::ranges::count(names, *volume.holder) == 0;
+    if (volume.gateway && endpoints.contains(*volume.gateway) && !has_failed_over) {
       attachments.push_back(fmt::format("'{}' at {}", volume.name, *volume.gateway));
     }
   }

@@ -170,11 +170,12 @@ Task<> Connector::repeat_attempts(std::string address, Race& race) {
     const RefusalSource source =
         connection ? RefusalSource::kNone
                    : classify_refusal(connection.error(), gateways_ ? gateways_->cluster_tag : "");
+    // A peer of an older release that has left the group may refuse valid exports too.
     const bool is_revoked =
         source == RefusalSource::kOwnCluster ||
-        (source == RefusalSource::kUnknown && race.failed_address_count == race.address_count);
-    // A peer that has left the group refuses valid exports too.
-    if (connection || (is_revoked && (is_uri_address || address == holder_))) {
+        (source == RefusalSource::kUnknown && race.failed_address_count == race.address_count &&
+         (is_uri_address || address == holder_));
+    if (connection || is_revoked) {
       if (!race.result) {
         race.result = connection
                           ? std::move(connection)

@@ -6,12 +6,10 @@
 #include <thread>
 
 #include "nbd/client_negotiation.h"
-#include "nbd/connector.h"
 #include "os/files.h"
 #include "protocol/client_tag.h"
 #include "relay/json.h"
 #include "relay/relay_control.h"
-#include "rpc/tls_network.h"
 #include "runtime/uring/event_loop.h"
 #include "runtime/uring/socket_stream.h"
 
@@ -97,9 +95,7 @@ Status store_record(const MappedDevice& device) {
 
 Result<RelayEndpoint> ensure_relay(const Relay& relay, const MappedDevice& device) {
   ASSIGN_OR_RETURN(const FileDescriptor lock, lock_relay_directory());
-  if (!device.failover_addresses.empty()) {
-    relay.store_known_gateways(device.failover_addresses);
-  }
+  relay.add_known_gateways(device.failover_addresses);
   return add_uri_to_relay(relay, device.uri, device.authority_certificate, /*socket_owner=*/{});
 }
 
@@ -197,23 +193,10 @@ std::optional<KernelDevice> MappedDevice::find_kernel_device() const {
 
 Result<nbd::ExportInfo> MappedDevice::query_gateway(Duration timeout) const {
   ASSIGN_OR_RETURN(const Relay relay, get_relay(*this));
-  ASSIGN_OR_RETURN(const nbd::Uri parsed_uri, nbd::parse_uri(uri));
-  TlsStarter start_tls;
-  if (parsed_uri.uses_tls) {
-    ASSIGN_OR_RETURN(start_tls, rpc::create_client_tls_starter(authority_certificate));
-  }
-  ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
-  nbd::Connector connector(loop->get_network(), parsed_uri, std::move(start_tls),
-                           /*selects_allocation_context=*/false,
-                           nbd::KnownGateways{.addresses = relay.load_known_gateways(),
-                                              .cluster_tag = relay.load_cluster_tag()});
-  const Instant deadline = get_time() + timeout;
-  // The margin lets the connector report its last error.
-  const auto info = loop->run(run_until_deadline(connector.query_export(deadline), deadline + 1s));
-  if (!info) {
-    return make_error(ErrorCode::kUnavailable, "no gateway has answered in {} s", timeout / 1s);
-  }
-  return *info;
+  return query_export(uri, authority_certificate,
+                      nbd::KnownGateways{.addresses = relay.load_known_gateways(),
+                                         .cluster_tag = relay.load_cluster_tag()},
+                      timeout);
 }
 
 // A query with the wrong authority lasts until its timeout, so both get short ones first.

@@ -100,20 +100,25 @@ void remove_stale_links(const Relay& new_relay) {
 }  // namespace
 
 Result<nbd::ExportInfo> query_export(const std::string& uri,
-                                     const std::string& authority_certificate, Duration timeout) {
+                                     const std::string& authority_certificate,
+                                     std::optional<nbd::KnownGateways> gateways, Duration timeout) {
   ASSIGN_OR_RETURN(const nbd::Uri parsed_uri, nbd::parse_uri(uri));
   TlsStarter start_tls;
   if (parsed_uri.uses_tls) {
     ASSIGN_OR_RETURN(start_tls, rpc::create_client_tls_starter(authority_certificate));
   }
   ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
-  const auto reply = loop->run(run_until_deadline(
-      nbd::Client::query_export(loop->get_network(), parsed_uri, std::move(start_tls)),
-      get_time() + timeout));
-  if (!reply) {
-    return make_error(ErrorCode::kTimeout, "no reply for {} s", timeout / 1s);
+  nbd::Connector connector(loop->get_network(), parsed_uri, start_tls,
+                           /*selects_allocation_context=*/false, gateways);
+  const Instant deadline = get_time() + timeout;
+  auto query = gateways ? connector.query_export(deadline)
+                        : nbd::Client::query_export(loop->get_network(), parsed_uri, start_tls);
+  // The margin lets the connector report its last error.
+  const auto info = loop->run(run_until_deadline(std::move(query), deadline + 1s));
+  if (!info) {
+    return make_error(ErrorCode::kUnavailable, "no gateway has answered in {} s", timeout / 1s);
   }
-  return *reply;
+  return *info;
 }
 
 Result<std::string> link_volume_socket(const Relay& relay, const std::string& serial,

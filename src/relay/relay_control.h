@@ -1,7 +1,7 @@
 // Starts and stops the relays of this host. The caller holds lock_relay_directory().
 #pragma once
 
-#include "nbd/client.h"
+#include "nbd/connector.h"
 #include "relay/relay_files.h"
 
 namespace caldera::relay {
@@ -12,9 +12,11 @@ struct RelayEndpoint {
   std::string export_name;
 };
 
-// Asks the gateway of `uri` once. Fails like nbd::Client::query_export(), or with kTimeout.
+// Asks the gateway of `uri`, and then `gateways`. Fails like nbd::Connector::connect(). Without
+// `gateways`, it makes one attempt, and fails like nbd::Client::query_export().
 Result<nbd::ExportInfo> query_export(const std::string& uri,
-                                     const std::string& authority_certificate, Duration timeout);
+                                     const std::string& authority_certificate,
+                                     std::optional<nbd::KnownGateways> gateways, Duration timeout);
 
 // Adds `uri` to `relay`, which it creates and starts if necessary. Without `socket_owner`, the
 // calling user gets the socket. The user of a running guest keeps it: that suffices for root, and

@@ -171,6 +171,19 @@ void Relay::store_known_gateways(const std::vector<std::string>& addresses) cons
                            kPrivateFileMode, FileSync::kDeferred);
 }
 
+void Relay::add_known_gateways(const std::vector<std::string>& addresses) const {
+  std::vector<std::string> known_addresses = load_known_gateways();
+  const size_t previous_count = known_addresses.size();
+  for (const std::string& address : addresses) {
+    if (std::ranges::count(known_addresses, address) == 0) {
+      known_addresses.push_back(address);
+    }
+  }
+  if (known_addresses.size() > previous_count) {
+    store_known_gateways(known_addresses);
+  }
+}
+
 std::string Relay::load_cluster_tag() const {
   return read_file(get_cluster_tag_path()).value_or("");
 }

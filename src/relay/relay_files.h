@@ -76,6 +76,8 @@ struct Relay {
   // The other gateways that may serve its URIs. The list is a hint, so errors are ignored.
   std::vector<std::string> load_known_gateways() const;
   void store_known_gateways(const std::vector<std::string>& addresses) const;
+  // Keeps the known ones first, because `addresses` may be those of an old attach.
+  void add_known_gateways(const std::vector<std::string>& addresses) const;
   // See nbd/refusal.h. Empty if no gateway has named its cluster. Errors are ignored.
   std::string load_cluster_tag() const;
   void store_cluster_tag(const std::string& tag) const;

@@ -1,5 +1,6 @@
 """The commands for a mapped device find its gateway, and leave it able to reach one."""
 
+import json
 import os
 import shlex
 from collections.abc import Callable
@@ -39,6 +40,12 @@ def check_commands_outlast_the_gateway_of_the_uri(cluster: Cluster, host: Device
 
     assert read_text(host) == "second"
     assert len(get_clients(cluster)) == 2
+
+    [attachment] = json.loads(cluster.attach("vm", "--read-only", "--json"))
+    [address] = attachment["failover_addresses"]
+    host.run(f"echo {shlex.quote(attachment['uri'])} | caldera device add reader "
+             f"--authority credentials/authority.crt --failover-address {address}")
+    host.run("caldera device remove reader")
     cluster.start_nodes("gateway-0")
 
 

@@ -270,6 +270,7 @@ class CalderaDriver(driver.CloneableImageVD, driver.BaseVD):
         return {"driver_volume_type": PROTOCOL,
                 "data": {"name": volume.name, "volume_id": volume.id, "discard": True,
                          "uri_secret": attachment["uri"],
+                         "failover_addresses": attachment.get("failover_addresses", []),
                          "authority_certificate": self._authority_certificate}}
 
     def terminate_connection(self, volume: objects.Volume, connector: Properties | None,

@@ -92,11 +92,13 @@ class CalderaConnector(base.BaseLinuxConnector):
         return json.loads(stdout)
 
     def _add_device(self, connection_properties: Properties) -> Any:
+        options = [f"--failover-address={address}"
+                   for address in connection_properties.get("failover_addresses", [])]
         with tempfile.NamedTemporaryFile("w", suffix=".crt") as authority_file:
             authority_file.write(connection_properties["authority_certificate"])
             authority_file.flush()
             return self._run_device_command("add", self._get_device_name(connection_properties),
-                                            "--authority", authority_file.name,
+                                            "--authority", authority_file.name, *options,
                                             stdin_text=connection_properties["uri_secret"])
 
     def _remove_device(self, connection_properties: Properties, *options: str) -> bool:

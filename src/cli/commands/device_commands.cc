@@ -28,6 +28,7 @@ struct Arguments {
   std::string name;
   management::AttachOptions attach;
   std::optional<std::string> authority_path;
+  std::vector<std::string> failover_addresses;
   bool is_forced = false;
 };
 
@@ -200,6 +201,8 @@ Status run_add(const GlobalOptions& options, const Arguments& arguments) {
                       uris.size());
   }
   device.uri = uris.front();
+  device.failover_addresses = arguments.failover_addresses;
+  RETURN_IF_ERROR(validate_failover_addresses(device.failover_addresses));
   RETURN_IF_ERROR(validate_relay_uri(device.uri, device.authority_certificate));
   ASSIGN_OR_RETURN(const FileDescriptor lock, lock_device(arguments.name));
   ASSIGN_OR_RETURN(const std::optional<MappedDevice> previous, find_record(arguments.name));
@@ -262,10 +265,12 @@ void add_volume_device_commands(Command& group) {
 void add_device_commands(Command& program) {
   Command group = program.add_group("device", "Manage this host's devices without credentials");
   Arguments& arguments = group.make_arguments<Arguments>();
-  group.add_command("add", "Make the URI on stdin a block device", run_add, arguments)
-      .add_text("NAME", arguments.name, "Its name in /dev/caldera")
-      .add_optional_text("--authority", arguments.authority_path,
-                         "The cluster's authority.crt, for an nbds:// URI");
+  Command add_command =
+      group.add_command("add", "Make the URI on stdin a block device", run_add, arguments)
+          .add_text("NAME", arguments.name, "Its name in /dev/caldera")
+          .add_optional_text("--authority", arguments.authority_path,
+                             "The cluster's authority.crt, for an nbds:// URI");
+  add_failover_address_option(add_command, arguments.failover_addresses);
   group.add_command("list", "List the mapped devices of this host", run_list);
   group.add_command("remove", "Remove a device, and keep its URI valid", run_remove, arguments)
       .add_text("NAME", arguments.name, "The device")

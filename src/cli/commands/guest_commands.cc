@@ -21,6 +21,7 @@ struct Arguments {
   relay::Relay relay;
   HypervisorArguments hypervisor;
   std::optional<std::string> authority_path;
+  std::vector<std::string> failover_addresses;
   std::optional<std::string> qmp_socket_path;
   std::optional<std::string> domain;
   std::string export_name;
@@ -44,7 +45,8 @@ Status run_add(const GlobalOptions& options, const Arguments& arguments) {
   if (uris.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "expected NBD URIs on stdin");
   }
-  ASSIGN_OR_RETURN(const auto disks, query_disks(uris, authority_certificate));
+  ASSIGN_OR_RETURN(const auto disks,
+                   query_disks(uris, authority_certificate, arguments.failover_addresses));
   return settings.start_relays_and_print(disks, authority_certificate);
 }
 
@@ -150,6 +152,7 @@ void add_guest_commands(Command& program) {
           .add_optional_text("--authority", arguments.authority_path,
                              "The cluster's authority.crt, for nbds:// URIs");
   add_hypervisor_options(add_command, arguments.hypervisor);
+  add_failover_address_option(add_command, arguments.failover_addresses);
   group.add_command("list", "List the relays of this host", run_list);
   group.add_command("start", "Start the relays that are not running", run_start);
   group.add_command("restart", "Restart all relays, and keep their guests running", run_restart);

@@ -71,6 +71,36 @@ Status add_client(const ShardState& state, const proto::AttachRequest& request,
   return {};
 }
 
+// Returns whether `item` may add a client at the resulting gateway of `attachment`.
+bool assign_gateway(const proto::AttachRequest::Item& item, AttachmentState& attachment) {
+  if (!item.removed_gateway().empty() && attachment.is_at_group(item.default_group())) {
+    // Otherwise a concurrent attach has already replaced it.
+    if (attachment.gateway == item.removed_gateway()) {
+      attachment.gateway = item.gateway();
+    }
+    return true;
+  }
+  if (attachment.gateway != item.gateway()) {
+    return false;
+  }
+  if (attachment.default_group.empty() && is_default_group(item.default_group())) {
+    attachment.default_group = item.default_group();
+  }
+  return true;
+}
+
+// `group` is that of the attachment's gateway, which has opened it. From format version 5, an
+// active owner keeps its group, because its URI works with only one of the two TLS modes.
+void update_default_group(FormatVersion version, const std::string& group,
+                          AttachmentState& attachment) {
+  if (version < kFormatVersion5) {
+    attachment.default_group = is_default_group(group) ? group : "";
+  } else if (is_default_group(group) &&
+             (attachment.default_group.empty() || !attachment.find_active_owner())) {
+    attachment.default_group = group;
+  }
+}
+
 Status attach_target(ShardState& state, const proto::AttachRequest& request,
                      const proto::AttachRequest::Item& item,
                      proto::AttachResponse::Attachment& result) {
@@ -97,8 +127,11 @@ Status attach_target(ShardState& state, const proto::AttachRequest& request,
                                                     .secret = item.secret(),
                                                     .is_shared = request.is_shared()});
   }
+  const bool is_at_gateway = state.format_version >= kFormatVersion5
+                                 ? assign_gateway(item, *attachment)
+                                 : attachment->gateway == item.gateway();
   result.set_gateway(attachment->gateway);
-  if (attachment->gateway != item.gateway()) {
+  if (!is_at_gateway) {
     return state.check_detached(*field);
   }
   if (state.format_version >= kFormatVersion4) {
@@ -268,9 +301,16 @@ Result<const AttachmentState*> authenticate_attachment(
   return attachment;
 }
 
-bool is_held_by_other_member(const AttachmentState& attachment,
+bool is_group_member(const ShardState& state, const AttachmentState& attachment,
+                     const proto::OpenAttachmentRequest& request) {
+  return attachment.is_at_group(request.group()) ||
+         (state.format_version >= kFormatVersion5 && !attachment.default_group.empty() &&
+          attachment.gateway == request.gateway());
+}
+
+bool is_held_by_other_member(const ShardState& state, const AttachmentState& attachment,
                              const proto::OpenAttachmentRequest& request) {
-  return attachment.is_held && attachment.is_at_group(request.group()) &&
+  return attachment.is_held && is_group_member(state, attachment, request) &&
          attachment.holder_address != request.nbd_address();
 }
 
@@ -287,7 +327,7 @@ Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
   RETURN_IF_ERROR(state.get_session(session));
   ASSIGN_OR_RETURN(const AttachmentState* const attachment,
                    authenticate_attachment(state, request));
-  if (is_held_by_other_member(*attachment, request) &&
+  if (is_held_by_other_member(state, *attachment, request) &&
       attachment->session != SessionId(request.expired_session())) {
     return make_error(ErrorCode::kConflict, "another member of group {} holds attachment {}",
                       request.group(), id);
@@ -300,7 +340,7 @@ Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
   const bool is_last_holder = attachment->holder_token == request.holder_token();
   if (request.is_resume() && !is_last_holder) {
     return make_error(
-        attachment->is_at_group(request.group()) ? ErrorCode::kConflict : ErrorCode::kFenced,
+        is_group_member(state, *attachment, request) ? ErrorCode::kConflict : ErrorCode::kFenced,
         "another process has opened attachment {} of shard {}", id, state.shard);
   }
   const bool is_first_lease = attachment->epoch == Epoch();
@@ -321,8 +361,7 @@ Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
   }
   if (state.format_version >= kFormatVersion4 &&
       state.attachments.get(id).gateway == request.gateway()) {
-    state.attachments.get_mutable(id).default_group =
-        is_default_group(request.group()) ? request.group() : "";
+    update_default_group(state.format_version, request.group(), state.attachments.get_mutable(id));
   }
   proto::OpenAttachmentResponse response = describe_lease(state, state.attachments.get(id));
   response.set_is_at_group(state.attachments.get(id).is_at_group(request.group()));

@@ -58,8 +58,13 @@ Result<proto::BatchResponse> detach_targets(ShardState& state,
 // Not a command. Fails with kFenced unless the secret and the gateway of `request` are current.
 Result<const AttachmentState*> authenticate_attachment(const ShardState& state,
                                                        const proto::OpenAttachmentRequest& request);
+
+// Whether the sender of `request` shares the attachment with the other gateways of a group. From
+// format version 5, the attachment's gateway does so even after it has left the default group.
+bool is_group_member(const ShardState& state, const AttachmentState& attachment,
+                     const proto::OpenAttachmentRequest& request);
 // Not commands. The members are those of the gateway group in `request`.
-bool is_held_by_other_member(const AttachmentState& attachment,
+bool is_held_by_other_member(const ShardState& state, const AttachmentState& attachment,
                              const proto::OpenAttachmentRequest& request);
 bool is_reserved_for_other_member(const AttachmentState& attachment,
                                   const proto::OpenAttachmentRequest& request);

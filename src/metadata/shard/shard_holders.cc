@@ -25,7 +25,9 @@ const AttachmentState* find_group_attachment(const ShardState& state,
                                              const proto::OpenAttachmentRequest& request) {
   const AttachmentState* const attachment =
       commands::authenticate_attachment(state, request).value_or(nullptr);
-  return attachment != nullptr && attachment->is_at_group(request.group()) ? attachment : nullptr;
+  return attachment != nullptr && commands::is_group_member(state, *attachment, request)
+             ? attachment
+             : nullptr;
 }
 
 // Returns null unless the member at `holder_address` had the last lease, and no move to another
@@ -79,7 +81,7 @@ Task<Status> Shard::route_open(proto::OpenAttachmentRequest& request) {
         continue;
       }
     }
-    if (commands::is_held_by_other_member(*attachment, request)) {
+    if (commands::is_held_by_other_member(get_state(), *attachment, request)) {
       const Instant takeover_time = leases.get_takeover_time(attachment->session);
       if (get_time() + options_.renewal_delay < takeover_time) {
         co_return make_redirect(request, attachment->holder_address);
@@ -164,7 +166,8 @@ Task<Result<proto::Empty>> Shard::replace_holder(proto::HolderRequest request) {
   }
   proto::MoveAttachmentsRequest move;
   *move.add_targets() = to_proto(attachment->target);
-  move.set_group(request.sender().group());
+  const std::string& group = request.sender().group();
+  move.set_group(attachment->is_at_group(group) ? group : attachment->default_group);
   move.set_nbd_address(request.sender().nbd_address());
   move.set_is_pinned(true);  // The balancer cannot see why the running holder was unsuitable.
   CO_RETURN_IF_ERROR(co_await replica_.propose(commands::kMoveAttachments, move));

@@ -96,7 +96,8 @@ struct AttachmentState {
 
   AttachmentTarget target;
   std::string gateway;
-  // From format version 4: that of `gateway` at its last open. See protocol/gateway_group.h.
+  // See protocol/gateway_group.h. In format version 4, that of `gateway` at its last open. From
+  // version 5, the attach sets it, and it stays if `gateway` leaves that group or the cluster.
   std::string default_group;
   std::string secret;
   bool is_shared = false;

@@ -47,6 +47,9 @@ proto::VolumeInfo describe_volume(const ShardState& state, VolumeId id, const Vo
   info.set_size_bytes(volume.size_bytes);
   if (const AttachmentState* const attachment = state.attachments.find(volume.attachment)) {
     info.set_gateway(attachment->gateway);
+    if (state.format_version >= kFormatVersion5) {
+      info.set_default_group(attachment->default_group);
+    }
     info.set_is_shared(attachment->is_shared);
     info.set_may_change_holder(attachment->may_move_automatically());
     describe_clients(*attachment, *info.mutable_clients());
@@ -90,6 +93,9 @@ proto::SnapshotInfo describe_snapshot(const ShardState& state, VolumeId volume,
   info.set_size_bytes(snapshot.size_bytes);
   if (const AttachmentState* const attachment = state.attachments.find(snapshot.attachment)) {
     info.set_gateway(attachment->gateway);
+    if (state.format_version >= kFormatVersion5) {
+      info.set_default_group(attachment->default_group);
+    }
     describe_clients(*attachment, *info.mutable_clients());
   }
   *info.mutable_reference() = to_proto(MapReference{state.shard, snapshot.map, snapshot.version});

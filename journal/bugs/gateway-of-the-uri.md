@@ -1,0 +1,25 @@
+# An attachment depended on the gateway that its URIs name
+
+**Found by** models that tested 0.4.0. That gateway was an authority, where it should only be a first address.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| No failover before the first open. | Only an open by that gateway recorded the default group. | The attach records it. |
+| After the gateway's restart with another `group` or `nbd_tls`, new clients hung, and the running guest got `EIO` without end. | Each of its opens revoked the holder's lease, and its first success cleared the group. The holder's connections stayed open after `kNotFound`. | It remains a member, so it forwards. The group is never cleared. `kNotFound` closes the connections. If the TLS modes differ, a new URI names the holder. |
+| `node remove` refused, and after `--force` every attach failed. | The attachment kept the name. | A volume that another gateway holds does not block the removal. The next attach assigns a member of the group. |
+| OpenStack could not migrate a volume while the gateway was down. | The API did not return the other addresses. | It returns `failover_addresses`, and the connector passes them to `device add`. |
+| A domain did not skip a revoked URI. | A refusal counted only at the URI's address or the holder's. | One with the tag of the relay's cluster counts at any address. |
+| A read-only URI became the domain's. | `relay add` asked one address, and assumed a writable URI without an answer. | It asks the gateways that the host knows. Without an answer, it refuses to change a domain's URI. |
+
+**Rejected.** Naming a running gateway in every URI: a relay's name depends on the address. Replacing a gateway that has only left the
+group: once all have left, it is the only one that the older URIs can use.
+
+**What remains.** A plain URI carries one address, so `attach | ssh HOST caldera relay add` needs `--failover-address` on a host that knows
+no other gateway. `node remove` still asks for `--force` if an attached volume is not open elsewhere, because the cluster cannot tell
+whether its clients have relays. After a change of `nbd_tls`, a volume joins the new default group only at an open without an active owner.
+A relay checks for the revocation of its URIs only at their address, so after that gateway's removal it stays until `relay remove`.
+
+**Cost.** The first three need format 5. After a removal, a host
+with an older URI of the attachment gets a second relay.
+
+**Tests.** `test_uri_gateway.py`, and `test_device_gateways.py` for `device add`. `known_issues/test_gateway_of_uri.py` shows the plain URI.

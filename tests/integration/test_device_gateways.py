@@ -46,6 +46,9 @@ def check_commands_outlast_the_gateway_of_the_uri(cluster: Cluster, host: Device
     host.run(f"echo {shlex.quote(attachment['uri'])} | caldera device add reader "
              f"--authority credentials/authority.crt --failover-address {address}")
     host.run("caldera device remove reader")
+
+    cluster.run("volume", "detach", "vm", "--force")
+    host.run("caldera volume unmap vm")  # Only gateway-1 can confirm the revocation.
     cluster.start_nodes("gateway-0")
 
 

@@ -6,13 +6,14 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.client import BLOCK_SIZE, Client, ModelClient
+from harness.client import BLOCK_SIZE, Client
 from harness.cluster import KIB, MIB, run_caldera
 from harness.firewall import drop_packets
 from harness.known_issue import check_command, check_promise, expect_failure
 from harness.load import repeat_in_background, run_bench
 from harness.scenarios import (SMALL_CLUSTER, get_outcome, restart_on_blank_disks, try_write,
                                write_until_full)
+from harness.waiting import wait_until
 from known_issues.test_guest_failover import needs_root
 
 LARGE_CLUSTER = {"gateway_threads": 1, "write_buffer": "8M"}
@@ -155,21 +156,22 @@ def test_overwrites_continue_beside_a_refused_write(start_cluster):
 
 
 @expect_failure("fragments that the restored maps lack make all disks count as exchanged")
-def test_overwrites_continue_after_a_metadata_restore(start_cluster, scratch_directory):
-    cluster = start_cluster(**SMALL_CLUSTER | {"storage_nodes": 14})
+def test_no_disk_counts_as_exchanged_after_a_metadata_restore(start_cluster, scratch_directory):
+    cluster = start_cluster(**SMALL_CLUSTER | {"storage_nodes": 14, "shards": 2})
     restart_with_settings(cluster, {name: {"accept_data_loss": "no"}
                                     for name in cluster.get_node_names("storage")})
-    ModelClient(cluster.create_attached_volume("deleted", 8 * MIB)).fill()
+    run_bench([cluster.create_attached_volume("deleted", 8 * MIB)], "--prefill", "--duration=1")
     cluster.run("volume", "detach", "deleted", "--force")
     cluster.run("metadata", "backup", scratch_directory / "backup")
     cluster.run("volume", "delete", "deleted", "--yes")
-    time.sleep(8)  # The fragments are deleted.
+    wait_until(lambda: cluster.get_status()["raw_used_bytes"] < MIB, "the fragments are deleted")
     restart_on_blank_disks(cluster, *cluster.get_node_names("metadata"))
     cluster.run("metadata", "restore", scratch_directory / "backup", "--yes")
-    time.sleep(5)
+    time.sleep(15)  # The storage nodes compare their fragments with the restored maps.
     cluster.run("metadata", "resume-reclamation", "--yes")
     cluster.run("volume", "delete", "deleted", "--yes")
     cluster.wait_until_healthy()
 
-    check_overwrites([[cluster.create_attached_volume("vm", 64 * MIB)]], "--sizes=32K:1",
-                     "--queue-depth=8", "--duration=60")
+    warnings = cluster.get_status()["warnings"]
+    check_promise(not any("exchanged" in warning for warning in warnings),
+                  f"moved data keeps its sources until overwrites get ENOSPC: {warnings}")

@@ -1,0 +1,10 @@
+# A late backup lets an intact one expire for an incomplete one (open)
+
+**Found by** a model that tested the expiry of backups.
+
+**Symptom.** Snapshots were uploaded in the order Tuesday, Wednesday, Monday, and the bucket lost a pack of Wednesday.
+`backup expire --keep 1` deleted Tuesday, which was the newest intact backup. Without the third upload, it refuses.
+
+**Cause.** `attempt_expiry()` lists the objects of the last upload, and not those of the backups that displace the expired ones.
+
+**Test.** `known_issues/test_expiry_after_late_backup.py`.

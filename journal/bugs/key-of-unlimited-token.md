@@ -1,0 +1,10 @@
+# A token with a prefix gets the response of a token without one (open)
+
+**Found by** a model that tested the idempotency keys.
+
+**Symptom.** A token without a prefix created a volume with a key, and the volume was deleted. A token with a prefix sent the same request
+with the same key, and got 204 and no volume, although its set of keys is separate.
+
+**Cause.** `select_record_key()` uses any unscoped record with the same fingerprint, also one that was created in format 5.
+
+**Test.** `known_issues/test_key_of_unlimited_token.py`.

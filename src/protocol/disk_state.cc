@@ -7,10 +7,9 @@ constexpr Duration kRequestTimeout = 1s;
 
 }  // namespace
 
-Task<std::map<NodeId, proto::DiskState>> load_disk_states(ClusterClient& cluster, ShardId shard,
+Task<std::map<NodeId, proto::DiskState>> load_disk_states(ClusterClient& cluster,
                                                           std::span<const NodeId> nodes) {
-  proto::GetDiskStateRequest request;
-  request.set_shard(shard.value);
+  const proto::GetDiskStateRequest request;
   std::vector<Task<Result<rpc::Received<proto::DiskState>>>> calls;
   for (const NodeId node : nodes) {
     calls.push_back(

@@ -15,7 +15,7 @@ inline constexpr rpc::Method<proto::GetDiskStateRequest, proto::DiskState> kGetD
 
 // Calls `nodes` concurrently. The result omits those that fail or take over 1 s, which includes all
 // nodes before release 0.5.0.
-Task<std::map<NodeId, proto::DiskState>> load_disk_states(ClusterClient& cluster, ShardId shard,
+Task<std::map<NodeId, proto::DiskState>> load_disk_states(ClusterClient& cluster,
                                                           std::span<const NodeId> nodes);
 
 }  // namespace caldera

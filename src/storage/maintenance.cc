@@ -81,14 +81,6 @@ bool Maintenance::has_lacked_fragments() const {
                              [](const auto& entry) { return entry.second.has_lacked_fragments(); });
 }
 
-bool Maintenance::is_confirmed_by_reachable_shards(ShardId shard) const {
-  return !may_overlook_shards_ && reconcilers_.contains(shard) && !has_lacked_fragments() &&
-         std::ranges::all_of(reconcilers_, [&](const auto& entry) {
-           return !entry.second.may_be_old_copy() ||
-                  (entry.first != shard && entry.second.is_shard_unreachable());
-         });
-}
-
 Task<> Maintenance::wait_until_reconciled(Instant deadline) {
   constexpr Duration kPollInterval = 20ms;
   while (!is_reconciled() && get_time() < deadline) {

@@ -33,8 +33,6 @@ class Maintenance {
   bool may_be_old_copy() const;
   bool has_lacked_fragments() const;
 
-  bool is_confirmed_by_reachable_shards(ShardId shard) const;  // See proto::DiskState.
-
   // Tracks the shards until is_reconciled() holds, or until `deadline`.
   Task<> wait_until_reconciled(Instant deadline);
 

@@ -24,9 +24,6 @@ constexpr int kPassSlotJitterFactor = 4;
 // registered again, and is provisional.
 constexpr Duration kViewPropagationTime = 2s;
 
-// Exceeds an election, and is half of the shortest time for which a write waits for space.
-constexpr Duration kUnreachableShardTimeout = 5s;
-
 }  // namespace
 
 Reconciler::Reconciler(const FragmentStore& store, ClusterClient& cluster, ShardId shard,
@@ -64,11 +61,6 @@ void Reconciler::record_deletion(const FragmentId& id) {
   if (deleted_fragments_) {
     deleted_fragments_->insert(id);
   }
-}
-
-bool Reconciler::is_shard_unreachable() const {
-  return unanswered_call_time_ && get_time() - *unanswered_call_time_ >=
-                                      cluster_.scale_heartbeat_interval(kUnreachableShardTimeout);
 }
 
 void Reconciler::require_pass() {
@@ -127,18 +119,6 @@ Task<T> Reconciler::run_in_pass_slot(Task<T> step) {
   co_return std::move(result).value();
 }
 
-template <typename Request, typename Response>
-Task<Result<Response>> Reconciler::call_for_pass(rpc::Method<Request, Response> method,
-                                                 Request request, RetryOptions options) {
-  unanswered_call_time_ = unanswered_call_time_.value_or(get_time());
-  Result<Response> response =
-      co_await cluster_.call_shard(shard_, method, std::move(request), options);
-  if (response) {
-    unanswered_call_time_.reset();
-  }
-  co_return response;
-}
-
 // Writers verify their fragments until the announcement, so those of all shards precede the
 // listings.
 Task<Result<size_t>> Reconciler::run_pass() {
@@ -152,7 +132,7 @@ Task<Status> Reconciler::announce_incarnation() {
   request.mutable_announcement()->set_incarnation(incarnation_);
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto response,
-                        co_await call_for_pass(methods::kReportMissing, request));
+                        co_await cluster_.call_shard(shard_, methods::kReportMissing, request));
     if (!response.has_incarnation()) {
       // A leader of release 0.3.0 logs none, and its successor may have an earlier one.
       interval_ = std::min(interval_, options_.second_pass_delay);
@@ -188,8 +168,8 @@ Task<Result<size_t>> Reconciler::compare_references() {
   request.set_node(store_.get_identity().node.value);
   do {
     deleted_fragments_.emplace();
-    CO_ASSIGN_OR_RETURN(const auto page, co_await call_for_pass(
-                                             methods::kListReferences, request,
+    CO_ASSIGN_OR_RETURN(const auto page, co_await cluster_.call_shard(
+                                             shard_, methods::kListReferences, request,
                                              {.attempt_timeout = methods::kListReferencesTimeout}));
     CO_ASSIGN_OR_RETURN(const auto references, parse_records<FragmentLength>(page.fragments()));
     std::vector<FragmentId> missing;

@@ -39,9 +39,6 @@ class Reconciler {
   // Whether a pass has found absent or short fragments while may_be_old_copy() held.
   bool has_lacked_fragments() const { return has_lacked_fragments_; }
 
-  // Whether a pass has waited for several seconds without a successful call to the shard.
-  bool is_shard_unreachable() const;
-
  private:
   // Makes is_reconciled() wait for a pass that starts now or later.
   void require_pass();
@@ -49,9 +46,6 @@ class Reconciler {
   Task<> run_reports();
   template <typename T>
   Task<T> run_in_pass_slot(Task<T> step);
-  template <typename Request, typename Response>
-  Task<Result<Response>> call_for_pass(rpc::Method<Request, Response> method, Request request,
-                                       RetryOptions options = {});
   Task<Status> announce_incarnation();
   // Both return the number of pages.
   Task<Result<size_t>> run_pass();
@@ -77,7 +71,6 @@ class Reconciler {
   Instant start_time_ = get_time();
   bool may_be_old_copy_;
   bool has_lacked_fragments_ = false;
-  std::optional<Instant> unanswered_call_time_;  // The first call of a pass since the last success.
   bool is_reporting_ = false;
   std::vector<FragmentId> damaged_fragments_;
   // Since the request for the current page, which may still list them. Unset between passes.

@@ -1,7 +1,6 @@
 #include "storage/storage_node.h"
 
 #include "base/log.h"
-#include "base/scope_exit.h"
 #include "protocol/cluster_methods.h"
 #include "storage/maintenance.h"
 #include "storage/self_test.h"
@@ -115,10 +114,6 @@ class ClusterMembership {
   Task<Error> send_heartbeats(proto::RegisterStorageNodeResponse registration) {
     Maintenance maintenance(store_, cluster_, options_, server_.get_incarnation(),
                             std::exchange(may_lack_fragments_, true));
-    server_.set_confirmation_check([&](ShardId shard) {
-      return !registration.is_substitute() && maintenance.is_confirmed_by_reachable_shards(shard);
-    });
-    const ScopeExit reset_check([this] { server_.set_confirmation_check(nullptr); });
     SelfTest self_test(disk_, store_, cluster_);
     proto::StorageHeartbeatRequest request;
     request.set_node(store_.get_identity().node.value);

@@ -155,8 +155,6 @@ Task<Result<proto::DiskState>> StorageServer::handle_get_state(proto::GetDiskSta
   CO_RETURN_IF_ERROR(store_.check_node(NodeId(request.node())));
   proto::DiskState state;
   *state.mutable_space() = store_.get_space();
-  state.set_is_confirmed_by_reachable_shards(confirmation_check_ &&
-                                             confirmation_check_(ShardId(request.shard())));
   co_return state;
 }
 

@@ -20,11 +20,6 @@ class StorageServer {
   Address get_address() const { return server_.get_address(); }
   void set_may_be_old_copy(bool may_be_old_copy) { may_be_old_copy_ = may_be_old_copy; }
 
-  // `check` supplies DiskState::is_confirmed_by_reachable_shards, which is false if it is null.
-  void set_confirmation_check(std::function<bool(ShardId)> check) {
-    confirmation_check_ = std::move(check);
-  }
-
  private:
   void handle_append(const rpc::IncomingMessage& request, rpc::Responder responder);
   void coalesce_wakeups() const;
@@ -40,7 +35,6 @@ class StorageServer {
   FragmentStore& store_;
   Incarnation incarnation_;
   bool may_be_old_copy_ = !store_.is_new();
-  std::function<bool(ShardId)> confirmation_check_;
   AppendHandler appends_;
   ReadHandler reads_;
   Callback wakeup_coalescer_{[this] { coalesce_wakeups(); }};

@@ -62,7 +62,7 @@ Status JobService::refresh_scheduler(SessionId session) {
   }
   scheduler_->set_share_duration(
       compute_share_duration(cluster_.get_gateway_count(), cluster_.get_storage_nodes().size()));
-  space_probe_.refresh_space(state.shard);
+  space_probe_.refresh_space();
   scheduler_->set_view_stale(space_probe_.is_view_stale());
   scheduler_->refresh_conditions(space_probe_.get_storage_nodes(), cluster_.get_shards().size(),
                                  cluster_.get_live_bytes(),

@@ -13,7 +13,7 @@ constexpr Duration kRoundInterval = 1s;
 
 }  // namespace
 
-void SpaceProbe::refresh_space(ShardId shard) {
+void SpaceProbe::refresh_space() {
   if (!rounds_.empty() ||
       get_time() < view_time_ + cluster_.scale_heartbeat_interval(kMaxViewAge)) {
     return;
@@ -21,7 +21,7 @@ void SpaceProbe::refresh_space(ShardId shard) {
   if (!probed_nodes_) {
     probed_nodes_ = cluster_.get_storage_nodes();
   }
-  rounds_.spawn(run_round(shard));
+  rounds_.spawn(run_round());
 }
 
 Task<> SpaceProbe::track_views() {
@@ -37,7 +37,7 @@ Task<> SpaceProbe::track_views() {
   }
 }
 
-Task<> SpaceProbe::run_round(ShardId shard) {
+Task<> SpaceProbe::run_round() {
   const Instant end_time = get_time() + kRoundInterval;
   std::vector<NodeId> nodes;
   for (const auto& [id, node] : probed_nodes_.value()) {
@@ -49,7 +49,7 @@ Task<> SpaceProbe::run_round(ShardId shard) {
   std::ranges::rotate(nodes, std::ranges::upper_bound(nodes, last_probed_node_));
   nodes.resize(std::min<size_t>(nodes.size(), kSpaceUpdatesPerSecond));
   last_probed_node_ = nodes.empty() ? NodeId() : nodes.back();
-  const auto states = co_await load_disk_states(cluster_, shard, nodes);
+  const auto states = co_await load_disk_states(cluster_, nodes);
   for (const auto& [id, state] : states) {
     *probed_nodes_.value().at(id).info.mutable_space() = state.space();
   }

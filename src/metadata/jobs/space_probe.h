@@ -13,7 +13,7 @@ class SpaceProbe {
   explicit SpaceProbe(ClusterClient& cluster) : cluster_(cluster) { tasks_.spawn(track_views()); }
 
   // Starts a round of calls if the view is stale and one is due.
-  void refresh_space(ShardId shard);
+  void refresh_space();
 
   bool is_view_stale() const { return probed_nodes_.has_value(); }
 
@@ -27,7 +27,7 @@ class SpaceProbe {
 
  private:
   Task<> track_views();
-  Task<> run_round(ShardId shard);
+  Task<> run_round();
 
   ClusterClient& cluster_;
   Instant view_time_ = get_time();

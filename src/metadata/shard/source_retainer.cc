@@ -1,13 +1,11 @@
 #include "metadata/shard/source_retainer.h"
 
 #include <algorithm>
-#include <functional>
 
 #include "base/log.h"
 #include "base/scope_exit.h"
 #include "chunk/failure_domain_map.h"
 #include "protocol/cluster_space.h"
-#include "protocol/disk_state.h"
 #include "protocol/sources.h"
 
 namespace caldera {
@@ -57,16 +55,10 @@ bool is_confirmed_or_accepted(const proto::StorageNodeInfo& info) {
   return is_confirmed(info) || (info.is_up() && info.accepts_data_loss());
 }
 
-// Whether the disk is unconfirmed only because it has not reconciled with every shard.
-bool awaits_reconciliation(const proto::StorageNodeInfo& info) {
-  return info.is_up() && info.is_provisional() && !info.is_recent_replacement() &&
-         info.substitution_time() == 0;
-}
-
-using NodePredicate = std::function<bool(const proto::StorageNodeInfo&)>;
+using NodePredicate = bool (*)(const proto::StorageNodeInfo&);
 
 FragmentMask find_fragments(const ClusterClient& cluster, const Placement& placement,
-                            const NodePredicate& predicate) {
+                            NodePredicate predicate) {
   return select_fragments([&](uint32_t index) {
     const StorageNode* const node = cluster.find_storage_node(placement[index]);
     return node != nullptr && predicate(node->info);
@@ -75,7 +67,7 @@ FragmentMask find_fragments(const ClusterClient& cluster, const Placement& place
 
 // Whether `chunk` is readable from the nodes that satisfy `predicate`.
 bool has_enough_fragments(const ClusterClient& cluster, const Chunk& chunk,
-                          const NodePredicate& predicate) {
+                          NodePredicate predicate) {
   return !chunk.has_lost_rows &&
          count_fragments(find_fragments(cluster, chunk.placement, predicate) &
                          ~chunk.missing_fragments) >= kDataFragmentCount;
@@ -179,11 +171,9 @@ Task<> SourceRetainer::run_release_loop() {
     if (state_.sources.get_records().empty() || state_.history.is_reclamation_suspended()) {
       continue;
     }
-    co_await update_partly_confirmed_disks();
     const Status view_status = co_await cluster_.refresh_view(get_time() + kRequestTimeout);
     co_await release_sources(select_unneeded_sources(view_status.has_value()));
     if (view_status) {
-      co_await release_sources(select_partly_confirmed_sources());
       co_await release_sources(select_sources_for_space());
     }
     co_await release_for_other_shards();
@@ -243,55 +233,6 @@ proto::ReleaseSources SourceRetainer::select_unneeded_sources(bool has_current_v
   return request;
 }
 
-// The view lacks this for as long as any shard is down.
-Task<> SourceRetainer::update_partly_confirmed_disks() {
-  std::vector<NodeId> nodes;
-  if (is_space_exhausted() ||
-      (!partly_confirmed_disks_.empty() && !is_above_high_watermark(measure_space(cluster_)))) {
-    for (const auto& [id, node] : cluster_.get_storage_nodes()) {
-      if (awaits_reconciliation(node.info) && !node.info.accepts_data_loss()) {
-        nodes.push_back(id);
-      }
-    }
-  }
-  std::ranges::sort(nodes);
-  const auto states = co_await load_disk_states(cluster_, state_.shard, nodes);
-  partly_confirmed_disks_.clear();
-  for (const auto& [id, state] : states) {
-    if (state.is_confirmed_by_reachable_shards()) {
-      partly_confirmed_disks_.insert(id);
-    }
-  }
-}
-
-bool SourceRetainer::is_space_exhausted() const {
-  return is_critical(measure_space(cluster_)) || is_table_full();
-}
-
-bool SourceRetainer::is_partly_confirmed(const proto::StorageNodeInfo& info) const {
-  return awaits_reconciliation(info) && partly_confirmed_disks_.contains(NodeId(info.id()));
-}
-
-// Releasing them in steps would keep writes throttled for the whole outage.
-proto::ReleaseSources SourceRetainer::select_partly_confirmed_sources() const {
-  proto::ReleaseSources request;
-  if (partly_confirmed_disks_.empty()) {
-    return request;
-  }
-  const NodePredicate is_reliable = [this](const proto::StorageNodeInfo& info) {
-    return is_confirmed(info) || is_partly_confirmed(info);
-  };
-  for (const auto& [key, record] : state_.sources.get_records()) {
-    if (const std::optional<Chunk> chunk = state_.find_chunk(key.second);
-        chunk && is_releasable(key, *record) &&
-        has_enough_fragments(cluster_, *chunk, is_reliable) &&
-        std::cmp_less(request.items_size(), kMaxReleaseCount)) {
-      add_item(request, key);
-    }
-  }
-  return request;
-}
-
 bool SourceRetainer::is_table_full() const {
   return state_.sources.get_byte_count() >= options_.max_source_table_bytes;
 }
@@ -303,7 +244,6 @@ bool SourceRetainer::is_releasable(SourceTable::Key key, const proto::ChunkSourc
 }
 
 // Unless the operator has accepted the loss, writes fail before a source that protects data goes.
-// A restart alone is no sign that a disk is an old copy, so it must not make them fail.
 proto::ReleaseSources SourceRetainer::select_sources_for_space() const {
   const ClusterSpace space = measure_space(cluster_);
   if (is_above_high_watermark(space) &&
@@ -311,17 +251,14 @@ proto::ReleaseSources SourceRetainer::select_sources_for_space() const {
     return {};
   }
   proto::ReleaseSources request = select_newer_sources();
-  if (!request.items().empty() || !is_space_exhausted()) {
+  if (!request.items().empty() || (!is_critical(space) && !is_table_full())) {
     return request;
   }
-  const NodePredicate is_reliable = [this](const proto::StorageNodeInfo& info) {
-    return is_confirmed_or_accepted(info) || is_partly_confirmed(info);
-  };
   std::vector<SourceTable::Key> keys;
   for (const auto& [key, record] : state_.sources.get_records()) {
     if (const std::optional<Chunk> chunk = state_.find_chunk(key.second);
         chunk && is_releasable(key, *record) &&
-        has_enough_fragments(cluster_, *chunk, is_reliable)) {
+        has_enough_fragments(cluster_, *chunk, is_confirmed_or_accepted)) {
       keys.push_back(key);
     }
   }

@@ -24,10 +24,6 @@ class SourceRetainer {
   Task<> release_sources(proto::ReleaseSources request);
   Task<> release_for_other_shards();
   proto::ReleaseSources select_unneeded_sources(bool has_current_view);
-  Task<> update_partly_confirmed_disks();
-  bool is_space_exhausted() const;
-  bool is_partly_confirmed(const proto::StorageNodeInfo& info) const;
-  proto::ReleaseSources select_partly_confirmed_sources() const;
   proto::ReleaseSources select_sources_for_space() const;
   proto::ReleaseSources select_newer_sources() const;
   bool is_table_full() const;
@@ -38,9 +34,6 @@ class SourceRetainer {
   ClusterClient& cluster_;
   const ShardOptions& options_;
   HashMap<ObjectId, Instant> confirmation_times_;  // Since when it has 8 confirmed disks.
-  // Restarted disks that only lack the answer of an unreachable shard. It is empty until
-  // is_space_exhausted(), and again above the high watermark.
-  HashSet<NodeId> partly_confirmed_disks_;
   // Their retentions are not applied yet. A proposal may outlive this leader.
   std::shared_ptr<std::multiset<ObjectId>> proposed_chunks_ =
       std::make_shared<std::multiset<ObjectId>>();

@@ -6,7 +6,6 @@
 #include <set>
 
 #include "protocol/cluster_methods.h"
-#include "protocol/disk_state.h"
 #include "protocol/shard_methods.h"
 #include "rpc/client.h"
 #include "rpc/server.h"
@@ -32,7 +31,6 @@ struct MetadataState {
   proto::NodeSpace reported_space;
   uint32_t shard_count = 2;
   bool is_second_shard_reachable = false;
-  bool is_substitute = false;
   std::optional<uint32_t> shard_count_at_registration;  // Then replaces `shard_count`.
   std::set<uint32_t> listed_shards;
   Duration listing_delay{};
@@ -97,7 +95,6 @@ class FakeMetadata {
     state_.shard_count = state_.shard_count_at_registration.value_or(state_.shard_count);
     proto::RegisterStorageNodeResponse response;
     response.set_node(state_.node);
-    response.set_is_substitute(state_.is_substitute);
     response.set_format_version(kNewestFormatVersion);
     response.set_cluster_uuid(state_.cluster_uuid);
     return response;
@@ -207,14 +204,6 @@ class StorageNodeTest : public testing::Test {
     return sequences;
   }
 
-  bool is_confirmed_for(uint32_t shard) {
-    proto::GetDiskStateRequest request;
-    request.set_shard(shard);
-    return call_node(methods::kGetDiskState, request)
-        .value()
-        .body.is_confirmed_by_reachable_shards();
-  }
-
   MetadataState state;
   std::optional<Status> exit_status;
   Simulator simulator{1};
@@ -265,33 +254,6 @@ TEST_F(StorageNodeTest, OnlyAFragmentThatItHasNotDeletedMakesADiskAnOldCopy) {
   }
 }
 
-TEST_F(StorageNodeTest, RestartedDiskIsConfirmedOnlyForTheShardsThatAnswer) {
-  restart_node();
-  simulator.run_for(3s);
-  EXPECT_FALSE(is_confirmed_for(1));  // Shard 2 may be about to answer.
-  simulator.run_for(5s);
-  EXPECT_TRUE(is_confirmed_for(1));
-  EXPECT_FALSE(is_confirmed_for(2));
-  EXPECT_FALSE(is_confirmed_for(3));
-
-  state.is_substitute = true;
-  restart_node();
-  simulator.run_for(10s);
-  EXPECT_FALSE(is_confirmed_for(1));
-}
-
-TEST_F(StorageNodeTest, DiskIsNotConfirmedDuringALongListing) {
-  state.is_second_shard_reachable = true;
-  ASSERT_TRUE(append_cell(make_fragment_id(1)));
-  state.references.assign(50, {make_fragment_id(1), kCellSize});
-  state.listing_delay = 400ms;
-  restart_node();
-  simulator.run_for(15s);
-  EXPECT_FALSE(is_confirmed_for(1));
-  simulator.run_for(15s);
-  EXPECT_TRUE(is_confirmed_for(1));
-}
-
 TEST_F(StorageNodeTest, DiskStaysAnOldCopyIfItsRepairPrecedesTheAnswerOfAnotherShard) {
   state.references = {{make_fragment_id(1), kCellSize}};
   restart_node();
@@ -300,7 +262,6 @@ TEST_F(StorageNodeTest, DiskStaysAnOldCopyIfItsRepairPrecedesTheAnswerOfAnotherS
   ASSERT_THAT(state.missing, ElementsAre(make_fragment_id(1)));
   state.references.clear();
   simulator.run_for(2 * options.reconcile.second_pass_delay);
-  EXPECT_FALSE(is_confirmed_for(1));
 
   state.is_second_shard_reachable = true;
   simulator.run_for(1min);

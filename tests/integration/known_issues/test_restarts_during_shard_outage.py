@@ -4,6 +4,7 @@ import random
 
 from harness.client import Client, generate_data
 from harness.cluster import KIB, MIB
+from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER, get_outcome, reconfigure_nodes
 from harness.waiting import TIMEOUT_SECONDS
 from soak.support import add_second_shard, run_shard_nodes
@@ -13,6 +14,7 @@ WRITE_SIZE = 16 * KIB
 OVERWRITTEN_MIB = 400
 
 
+@expect_failure("a restarted disk is unconfirmed for all shards until every shard has answered")
 def test_overwrites_continue_after_restarts_while_another_shard_is_down(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
     storage_names = cluster.get_node_names("storage")
@@ -31,5 +33,5 @@ def test_overwrites_continue_after_restarts_while_another_shard_is_down(start_cl
         cookies = [client.begin_write(generator.randrange(0, VOLUME_SIZE, WRITE_SIZE), data)
                    for _ in range(MIB // WRITE_SIZE)]
         outcomes = {get_outcome(client, cookie, TIMEOUT_SECONDS) for cookie in cookies}
-        assert "ENOSPC" not in outcomes, f"ENOSPC after {written_mib} MiB of overwrites"
+        check_promise("ENOSPC" not in outcomes, f"ENOSPC after {written_mib} MiB of overwrites")
         assert outcomes == {"ok"}

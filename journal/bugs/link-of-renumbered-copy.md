@@ -8,4 +8,10 @@ documented new attach of the copy, the disk element of `vm` still opens the copy
 **Cause.** Both copies had one serial number, and so one socket link, which the later attach took. `link_volume_socket` adds the link of the new
 serial number, and leaves the former one. While the copy's guest runs, a new attach of `vm` does not replace it either.
 
-**Status.** Open. The test is `known_issues/test_link_of_renumbered_copy.py`.
+**Fix.** An attach removes the relay's links with another serial number. A running guest of the copy may reconnect through that link, and must not reach `vm`.
+The link then stays as a dangling one that names the copy's relay, so that an attach of `vm` replaces it only while that relay has no running guest.
+
+**Cost.** The element of `vm` opens nothing until `vm` is attached again, and a guest with the copy's former element cannot reconnect. Until either volume is attached
+again, the link is as release 0.4.0 left it.
+
+**Test.** `test_link_of_renumbered_copy.py`.

@@ -8,6 +8,7 @@
 #include "os/files.h"
 #include "os/pid_file.h"
 #include "os/process.h"
+#include "protocol/volume_serial.h"
 #include "relay/guest_records.h"
 #include "relay/host.h"
 #include "rpc/tls_network.h"
@@ -78,12 +79,30 @@ Result<uid_t> select_socket_owner(const Relay& relay, uid_t current_owner, uid_t
                     current_owner, relay.name);
 }
 
-Status replace_socket_link(const Relay& relay, const std::filesystem::path& path) {
+Status replace_link(const std::filesystem::path& target, const std::filesystem::path& path) {
   unlink(path.c_str());
-  if (symlink(relay.get_socket_path().filename().c_str(), path.c_str()) != 0) {
+  if (symlink(target.filename().c_str(), path.c_str()) != 0) {
     return make_file_error("create the link", path);
   }
   return sync_parent_directory(path);
+}
+
+// A renumbered copy's former serial number belongs to another volume. A running guest may reconnect
+// through its link, so that link stays, dangling, and reserves the path for `relay`.
+Status remove_former_volume_links(const Relay& relay, const std::string& serial) {
+  for (const std::filesystem::path& link : relay.list_socket_links()) {
+    const std::string stem = link.stem();
+    if (stem.starts_with(serial) || !is_volume_serial(stem.substr(0, stem.find('-')))) {
+      continue;
+    }
+    if (has_running_guest(relay)) {
+      RETURN_IF_ERROR(replace_link(relay.name + ".renumbered", link));
+    } else {
+      unlink(link.c_str());
+      RETURN_IF_ERROR(sync_parent_directory(link));
+    }
+  }
+  return {};
 }
 
 // A relay of release 0.4.0 removes only one of its links. The others must not lead to a later relay
@@ -123,20 +142,21 @@ Result<nbd::ExportInfo> query_export(const std::string& uri,
 
 Result<std::string> link_volume_socket(const Relay& relay, const std::string& serial,
                                        bool is_read_only) {
+  RETURN_IF_ERROR(remove_former_volume_links(relay, serial));
   std::string path = Relay{serial + (is_read_only ? "-ro" : "")}.get_socket_path();
   RETURN_IF_ERROR(validate_socket_path(path));
   std::error_code error;
-  const Relay previous{std::filesystem::read_symlink(path, error).stem()};
-  if (previous.name == relay.name) {
+  const std::filesystem::path target = std::filesystem::read_symlink(path, error);
+  if (target == relay.get_socket_path().filename()) {
     return path;
   }
-  if (!error && has_running_guest(previous)) {
+  if (const Relay previous{target.stem()}; !error && has_running_guest(previous)) {
     return make_error(
         ErrorCode::kConflict,
         "a guest of the volume's previous relay {} is running: stop it, and attach again",
         previous.name);
   }
-  RETURN_IF_ERROR(replace_socket_link(relay, path));
+  RETURN_IF_ERROR(replace_link(relay.get_socket_path(), path));
   return path;
 }
 
@@ -144,7 +164,7 @@ Result<std::string> link_relay_socket(const Relay& relay, const Relay& named_rel
   std::string path = named_relay.get_socket_path();
   if (std::error_code error;
       relay.name != named_relay.name && !std::filesystem::is_symlink(path, error)) {
-    RETURN_IF_ERROR(replace_socket_link(relay, path));
+    RETURN_IF_ERROR(replace_link(relay.get_socket_path(), path));
   }
   return path;
 }

@@ -6,10 +6,9 @@ import pytest
 
 from harness.client import Client
 from harness.cluster import MIB, Cluster
-from harness.known_issue import check_promise, expect_failure
 from harness.releases import run_release
-from harness.scenarios import SMALL_CLUSTER
-from harness.waiting import wait_until
+from harness.scenarios import SMALL_CLUSTER, can_read
+from harness.waiting import TIMEOUT_SECONDS, wait_until
 from test_recovered_copies import get_identifiers
 
 pytestmark = pytest.mark.previous_release
@@ -21,8 +20,8 @@ def attach_for_libvirt(cluster: Cluster, name: str) -> str:
     return "nbd+unix:///?socket=" + re.search(r"socket='(.*?)'", element)[1]
 
 
-@expect_failure("the link of the copy's former serial number still leads to its relay")
-def test_domain_element_opens_its_own_volume_after_the_renumbering(scratch_directory):
+@pytest.mark.parametrize("has_guest", [False, True])
+def test_domain_element_opens_its_own_volume_after_the_renumbering(scratch_directory, has_guest):
     with run_release("0.4.0", scratch_directory, **SMALL_CLUSTER) as old:
         old.run("volume", "create", "vm", "--size", MIB)
         old.run("metadata", "backup", old.directory / "metadata.backup")
@@ -44,9 +43,21 @@ def test_domain_element_opens_its_own_volume_after_the_renumbering(scratch_direc
 
         new.run("cluster", "finalize-upgrade", "--yes")
         wait_until(lambda: len(set(get_identifiers(new).values())) == 2, "two identifiers exist")
+        guest = Client(original_uri) if has_guest else None
+        if guest:
+            guest.write(0, b"copy")
         copy_uri = attach_for_libvirt(new, "vm.recovered-1")
 
         assert copy_uri != original_uri
+        assert not can_read(original_uri, TIMEOUT_SECONDS)
+        if guest:
+            # The guest of the copy would reconnect to the other volume.
+            assert attach_for_libvirt(new, "vm") != original_uri
+            assert not can_read(original_uri, TIMEOUT_SECONDS)
+            assert guest.read(0, 4) == b"copy"
+            guest.disconnect()
+        wait_until(lambda: attach_for_libvirt(new, "vm") == original_uri, "vm has its link")
+        assert Client(copy_uri).read(0, 4) == b"copy"
         data = Client(original_uri).read(0, 4)
 
-    check_promise(data == b"real", f"the disk element of 'vm' reads {data!r}")
+    assert data == b"real", f"the disk element of 'vm' reads {data!r}"

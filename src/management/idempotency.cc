@@ -63,11 +63,8 @@ Task<Result<ClosedRequests>> close_requests(Context context, std::string prefix,
 
 Task<Result<proto::IdempotentResponse>> run_attempt(Context context,
                                                     const proto::RecordAttemptRequest& request,
-                                                    const proto::IdempotencyRecord& record,
+                                                    Attempt& attempt,
                                                     const RepeatableOperation& operation) {
-  Attempt attempt{.request_id_prefix = record.first_attempt(),
-                  .is_repeated = record.is_repeated(),
-                  .has_key = true};
   const Context attempt_context{context.cluster, context.deadline, &attempt};
   CO_ASSIGN_OR_RETURN(proto::IdempotentResponse response, co_await operation(attempt_context));
   if (!attempt.is_repeated || is_success(response) || attempt_context.get_attempt_index() == 0) {
@@ -110,8 +107,18 @@ Task<Result<proto::IdempotentResponse>> run_idempotently(Context context, std::s
     if (record.has_response()) {
       co_return record.response();
     }
+    Attempt attempt{.request_id_prefix = record.first_attempt(),
+                    .is_repeated = record.is_repeated(),
+                    .has_key = true};
     CO_ASSIGN_OR_RETURN(*request.mutable_response(),
-                        co_await run_attempt(context, request, record, operation));
+                        co_await run_attempt(context, request, attempt, operation));
+    // Volumes have moved between the request index and the lookup, and nothing has been sent.
+    if (is_expired(request.response()) && !attempt.is_repeated && attempt.request_counts.empty()) {
+      request.clear_response();
+      request.set_abandoned_attempt(request.attempt());
+      CO_ASSIGN_OR_RETURN(*request.mutable_attempt(), co_await reserve_request_id(context));
+      continue;
+    }
     request.set_is_aware_of_repetition(record.is_repeated());
     // Only the message of an invalid argument is this long, and every attempt repeats it.
     if (request.ByteSizeLong() > kMaxAttemptRecordSize) {

@@ -4,6 +4,7 @@
 //   NO_REQUEST_SHARD      an attempt starts at the volume's present shard
 //   NO_EXPIRY             an attempt starts at the previous shard after any number of moves
 //   NO_RECORDED_REDIRECT  a recorded refusal names the shard that has the volume now
+//   NO_REPETITION_CHECK   the first attempt replaces the key's prefix although another has begun
 //
 // Three attempts of one change with an idempotency key, as in src/management/targets.h, while the
 // volume moves between three shards. The key is recorded in the initial state. An attempt numbers
@@ -16,6 +17,8 @@
 #define RESULT(shard) results[(shard) * (MAX_MOVE_COUNT + 1) + request_counts[shard]]
 
 byte location, previous_shard, move_count, apply_count;
+byte key_move_count;  // `move_count` at the request index of the key's prefix.
+bool is_repeated;
 byte destinations[SHARD_COUNT];                             // Of each shard's last export.
 byte results[SHARD_COUNT * (MAX_MOVE_COUNT + 1)] = NONE;  // APPLIED, or the shard of a redirect.
 
@@ -37,18 +40,25 @@ end_moves:
 }
 
 active [3] proctype run_attempt() {
-  byte shard, result, request_counts[SHARD_COUNT];
+  byte shard, result, request_counts[SHARD_COUNT], start_move_count;
+  bool is_only_attempt;
+record_attempt:
+  atomic {
+    is_repeated = is_repeated || _pid != 1;
+    is_only_attempt = !is_repeated;
+    start_move_count = key_move_count
+  }
   atomic {
 #ifdef NO_REQUEST_SHARD
     shard = location
 #else
     if
-    :: move_count == 0 -> shard = location
+    :: move_count == start_move_count -> shard = location
 #ifdef NO_EXPIRY
     :: else -> shard = previous_shard
 #else
-    :: move_count == 1 -> shard = previous_shard
-    :: else -> goto end_attempt
+    :: move_count == start_move_count + 1 -> shard = previous_shard
+    :: else -> goto expired
 #endif
     fi
 #endif
@@ -71,6 +81,21 @@ active [3] proctype run_attempt() {
 #endif
     }
   od;
+expired:
+  if :: is_only_attempt -> start_move_count = move_count :: else -> goto end_attempt fi;
+  atomic {
+    if
+#ifdef NO_REPETITION_CHECK
+    :: true ->
+#else
+    :: !is_repeated ->
+#endif
+      key_move_count = start_move_count;
+      for (shard : 0 .. SHARD_COUNT * (MAX_MOVE_COUNT + 1) - 1) { results[shard] = NONE }
+    :: else
+    fi
+  }
+  goto record_attempt;
 end_attempt:
   skip
 }

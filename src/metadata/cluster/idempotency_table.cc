@@ -41,6 +41,10 @@ Status IdempotencyTable::record_attempt(const proto::RecordAttemptRequest& reque
   if (record.has_response()) {
     return {};
   }
+  if (version >= kFormatVersion5 && !record.is_repeated() && !request.abandoned_attempt().empty() &&
+      record.first_attempt() == request.abandoned_attempt()) {
+    record.set_first_attempt(request.attempt());
+  }
   if (record.first_attempt() != request.attempt()) {
     record.set_is_repeated(true);
   }

@@ -61,6 +61,71 @@ TEST_F(KeyedMovesTest, RetryAfterTwoMovesChangesNothing) {
   EXPECT_THAT(list_all_snapshots(), IsEmpty());
 }
 
+Task<Result<proto::IdempotentResponse>> run_after_interference(StatusOperation& interference,
+                                                               StatusOperation operation,
+                                                               Context context) {
+  if (const StatusOperation pending = std::exchange(interference, nullptr)) {
+    CO_RETURN_IF_ERROR(co_await pending({context.cluster, context.deadline}));
+  }
+  const Status status = co_await operation(context);
+  proto::IdempotentResponse response;
+  response.set_status(has_error(status, kRequestExpired) ? 410 : 409);
+  if (status) {
+    response.set_status(200);
+  }
+  co_return response;
+}
+
+// Runs `interference` once, between the record of the key and the lookup of `operation`.
+Task<Status> run_key_after_interference(Context context, StatusOperation interference,
+                                        StatusOperation operation) {
+  CO_ASSIGN_OR_RETURN(const auto response, co_await run_idempotently(
+                                               context, "key", "",
+                                               std::bind_front(run_after_interference,
+                                                               std::ref(interference), operation)));
+  co_return response.status() == 200
+      ? Status()
+      : make_error(ErrorCode::kConflict, "status {}", response.status());
+}
+
+Task<Status> move_volume_twice(Context context) {
+  const std::vector<std::string> names{"vm"};
+  CO_RETURN_IF_ERROR(co_await move_volumes_to_shard(context, names, ShardId(2), true));
+  co_return co_await move_volumes_to_shard(context, names, ShardId(1), true);
+}
+
+TEST_F(KeyedMovesTest, OnlyAttemptSucceedsAfterTwoMoves) {
+  EXPECT_THAT(run(run_key_after_interference, move_volume_twice, create_snapshot), is_success());
+  EXPECT_THAT(list_all_snapshots(), SizeIs(1));
+}
+
+TEST_F(KeyedMovesTest, OnlyAttemptSnapshotsVolumesThatAMoveHasSeparated) {
+  const StatusOperation move = bind_arguments(move_volumes_to_shard, {"other"}, ShardId(2), true);
+  const StatusOperation create =
+      bind_arguments(create_atomic_snapshots, {snapshot, {"other", "first"}});
+  EXPECT_THAT(run(run_key_after_interference, move, create), is_success());
+  EXPECT_THAT(list_all_snapshots(), SizeIs(2));
+}
+
+Task<Status> create_without_response(std::vector<SnapshotName> names, Context context) {
+  CO_RETURN_IF_ERROR(co_await create_snapshots(context, std::move(names)));
+  co_return make_error(ErrorCode::kUnavailable, "the server has failed");
+}
+
+Task<Status> retry_delete_and_move(Context context, std::vector<SnapshotName> names) {
+  std::ignore =
+      co_await run_with_key(context, "key", std::bind_front(create_without_response, names));
+  CO_RETURN_IF_ERROR(co_await delete_snapshots(context, names));
+  co_return co_await move_volume_twice(context);
+}
+
+TEST_F(KeyedMovesTest, FirstAttemptKeepsItsPrefixAfterAnotherHasBegun) {
+  const StatusOperation apply_and_move = bind_arguments(retry_delete_and_move, {snapshot});
+  EXPECT_THAT(run(run_key_after_interference, apply_and_move, create_snapshot),
+              is_error(ErrorCode::kConflict, "status 410"));
+  EXPECT_THAT(list_all_snapshots(), IsEmpty());
+}
+
 Task<Status> create_located_snapshot(Target target, Context context) {
   return create_target_snapshot(context, std::move(target));
 }

@@ -5,14 +5,12 @@ import uuid
 
 from harness.api import ApiClient
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.load import repeat_in_background
 from harness.scenarios import SMALL_CLUSTER
 
 MAX_MOVE_COUNT = 40
 
 
-@expect_failure("a move between the record of a key and the lookup fails even the first attempt")
 def test_snapshot_of_several_volumes_succeeds_during_their_move(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER | {"shards": 2})
     names = [f"vm{index:02}" for index in range(64)]  # Four batches of a move.
@@ -34,4 +32,4 @@ def test_snapshot_of_several_volumes_succeeds_during_their_move(start_cluster):
             if refusals:
                 break
 
-    check_promise(not refusals, f"first requests got 410: {refusals}")
+    assert not refusals, f"first requests got 410: {refusals}"

@@ -8,4 +8,8 @@ At the next gateway restart, that guest's requests fail with `EPERM`. The attach
 **Cause.** From format version 5 on, a URI names the shard that had the volume when it was issued. `MoveSurveyor::check_redirects` follows the
 redirects only from the attachment's first shard, so it does not restore one that this path bypasses.
 
-**Status.** Open. The test is `known_issues/test_uri_of_intermediate_shard.py`.
+**Fix.** From format version 5, the survey also follows the redirects from every other shard, because the record of which shards had the volume may be lost.
+
+**Cost.** After a recovery, every shard stores a redirect for each attachment that has moved.
+
+**Test.** `test_uri_of_intermediate_shard.py`.

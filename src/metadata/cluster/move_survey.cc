@@ -55,7 +55,7 @@ class MoveSurveyor {
     for (const auto& [shard, listing] : shards_) {
       for (const auto& [volume, move] : listing.moves) {
         for (const uint64_t attachment : move.attachments()) {
-          check_redirects(AttachmentId(attachment), move);
+          check_uris(AttachmentId(attachment), move);
         }
       }
     }
@@ -158,12 +158,22 @@ class MoveSurveyor {
     }
   }
 
-  // Follows the redirects as a gateway does, from the shard in the URIs of `attachment` to the
-  // destination of `arrival`, which has it.
-  void check_redirects(AttachmentId attachment, const Move& arrival) {
+  // From format version 5, a URI may also name any shard that has had the attachment since its
+  // first move. A recovery can lose all records of which shards those are.
+  void check_uris(AttachmentId attachment, const Move& arrival) {
     const ExportName name = get_original_name({.attachment = attachment});
-    ShardId shard = name.shard;
-    AttachmentId current = name.attachment;
+    check_redirects(name.shard, name.attachment, attachment, arrival);
+    if (survey_.format_version >= kFormatVersion5 && is_qualified_identifier(attachment.value)) {
+      for (const auto& [shard, listing] : shards_) {
+        check_redirects(shard, attachment, attachment, arrival);
+      }
+    }
+  }
+
+  // Follows the redirects as a gateway does, from a URI with `shard` and `current` to the
+  // destination of `arrival`, which has `attachment`.
+  void check_redirects(ShardId shard, AttachmentId current, AttachmentId attachment,
+                       const Move& arrival) {
     for (uint64_t operation = 0; shard.value != arrival.destination() || current != attachment;) {
       if (!shards_.contains(shard)) {
         return;

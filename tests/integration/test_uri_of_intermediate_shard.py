@@ -2,14 +2,12 @@
 
 from harness.client import BLOCK_SIZE, Client
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER, get_outcome
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 from test_hypervisor_settings import attach_through_relay
 from test_second_recovery import SHARD_NAMES, run_shard_nodes
 
 
-@expect_failure("a recovery restores only the redirects that an attachment's first URI follows")
 def test_guest_of_a_working_shard_survives_the_recovery_of_another(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
     backup_path = cluster.directory / "metadata.backup"
@@ -33,4 +31,4 @@ def test_guest_of_a_working_shard_survives_the_recovery_of_another(start_cluster
         outcome = get_outcome(guest, guest.begin_read(0, BLOCK_SIZE)[0], TIMEOUT_SECONDS)
         assert Client(first_uri).read(0, BLOCK_SIZE) == b"v" * BLOCK_SIZE
 
-    check_promise(outcome == "ok", f"the guest's read ends with {outcome}")
+    assert outcome == "ok", f"the guest's read ends with {outcome}"

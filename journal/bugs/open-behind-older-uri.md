@@ -7,4 +7,9 @@ waits in its handshake, the new URI hangs too, until that client ends.
 
 **Cause.** `Gateway::open_device` shares one `OpenVolume` between all URIs of an attachment, and its first open asks only the shard in the first handshake's URI.
 
-**Status.** Open. The test is `known_issues/test_open_behind_older_uri.py`.
+**Fix.** While the first open is unanswered, a handshake that names another shard queries that shard. If it answers, the open continues there, which also
+serves the older URI.
+
+**Cost.** One query for each such handshake.
+
+**Test.** `test_open_behind_older_uri.py`.

@@ -161,7 +161,8 @@ Task<Result<std::unique_ptr<nbd::BlockDevice>>> Gateway::open_device(std::string
     co_return make_error(ErrorCode::kBusy, "the gateway has reached its limit of {} open volumes",
                          kMaxOpenVolumeCount);
   }
-  CO_ASSIGN_OR_RETURN(const auto description, co_await open_volume->volume.refresh_description());
+  CO_ASSIGN_OR_RETURN(const auto description,
+                      co_await open_volume->volume.refresh_description(name));
   const ClientKey client_key{description.client_key(), ClientId(description.first_tagged_client())};
   CO_ASSIGN_OR_RETURN(const ClientId client, client_key.verify_tag(name.client));
   CO_RETURN_IF_ERROR(open_volume->volume.check_not_revoked(client));

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "protocol/holder_methods.h"
 #include "runtime/backoff.h"
+#include "runtime/task_scope.h"
 
 namespace caldera {
 namespace {
@@ -14,6 +16,11 @@ constexpr uint64_t kMaxZeroCheckBlockCount = 8192;
 
 bool is_transient(const Error& error) {
   return error.code == ErrorCode::kBusy || error.code == ErrorCode::kSessionClosed;
+}
+
+Task<> store_and_notify(Task<Status> task, std::optional<Status>& status, WaitQueue& waiters) {
+  status = co_await std::move(task);
+  waiters.notify_all();
 }
 
 }  // namespace
@@ -31,7 +38,8 @@ Task<> Volume::run(const VolumeContext& context, std::function<bool()> is_in_use
   while (!failure_) {
     if (!lease_ || lease_->is_ended || finished_open_count_ < required_open_count_) {
       const uint64_t open_count = ++started_open_count_;
-      if (Status status = co_await open_lease()) {
+      Task<Status> open = opened_epoch_ == Epoch() ? open_first_lease() : open_lease();
+      if (Status status = co_await std::move(open)) {
         finished_open_count_ = open_count;
         handle_open();
       } else if (location_.follow_redirect(status.error())) {
@@ -84,6 +92,47 @@ Task<Result<proto::OpenAttachmentResponse>> Volume::refresh_description() {
     co_return std::unexpected(*failure_);
   }
   co_return description_;
+}
+
+Task<Result<proto::OpenAttachmentResponse>> Volume::refresh_description(ExportName name) {
+  TaskScope search;
+  search.spawn(locate_attachment(std::move(name)));
+  co_return co_await refresh_description();
+}
+
+// Follows the redirects from the shard of `name` with a query that changes nothing.
+Task<> Volume::locate_attachment(ExportName name) {
+  AttachmentLocation location(name);
+  proto::HolderRequest request;
+  request.mutable_sender()->set_secret(name.secret);
+  while (opened_epoch_ == Epoch() && location.get_shard() != get_shard()) {
+    request.mutable_sender()->set_attachment(location.get_attachment().value);
+    const auto response = co_await context_->maps.io.cluster.call_shard(
+        location.get_shard(), methods::kCheckHolder, request);
+    if (response) {
+      alternative_location_ = location;
+      state_changed_->notify_all();
+    }
+    if (response || !location.follow_redirect(response.error())) {
+      break;
+    }
+  }
+}
+
+// As open_lease(). Until the shard answers, `alternative_location_` ends it with kBusy.
+Task<Status> Volume::open_first_lease() {
+  std::optional<Status> status;
+  TaskScope open;
+  open.spawn(store_and_notify(open_lease(), status, *state_changed_));
+  while (!status) {
+    if (const auto location = std::exchange(alternative_location_, std::nullopt);
+        location && location->get_shard() != get_shard() && opened_epoch_ == Epoch()) {
+      location_ = *location;
+      co_return make_error(ErrorCode::kBusy, "the attachment is in shard {}", get_shard());
+    }
+    co_await state_changed_->wait();
+  }
+  co_return *std::move(status);
 }
 
 bool Volume::is_readable() const { return !failure_ && lease_ && !lease_->is_ended; }

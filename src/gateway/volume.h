@@ -39,6 +39,10 @@ class Volume {
   // Returns the attachment's description as of some moment during the call.
   Task<Result<proto::OpenAttachmentResponse>> refresh_description();
 
+  // The same for a handshake with `name`, whose shard may answer while that of the first open is
+  // down.
+  Task<Result<proto::OpenAttachmentResponse>> refresh_description(ExportName name);
+
   // Returns the description as of the last open.
   const proto::OpenAttachmentResponse& get_description() const { return description_; }
   RateLimiter& get_limiter() { return limiter_; }
@@ -99,6 +103,8 @@ class Volume {
 
  private:
   Task<Status> open_lease();
+  Task<Status> open_first_lease();
+  Task<> locate_attachment(ExportName name);
   void set_description(proto::OpenAttachmentResponse description);
   // True from format version 4.
   bool has_client_list() const { return !description_.clients().empty(); }
@@ -116,6 +122,7 @@ class Volume {
   const VolumeContext* context_ = nullptr;
   ExportName export_name_;
   AttachmentLocation location_{export_name_};
+  std::optional<AttachmentLocation> alternative_location_;  // For the unanswered first open.
   std::string holder_token_;  // Lets the shard tell whether another holder came in between.
   Epoch opened_epoch_;        // Of the last response to an open.
   std::shared_ptr<AttachmentLease> lease_;

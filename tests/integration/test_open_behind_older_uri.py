@@ -4,13 +4,11 @@ import subprocess
 import time
 
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER, can_read
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 from test_second_recovery import run_shard_nodes
 
 
-@expect_failure("all handshakes of an attachment wait for the shard in the first one's URI")
 def test_uri_from_after_a_move_opens_while_an_older_one_waits(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
     cluster.run("volume", "create", "vm", "--size", MIB)
@@ -31,4 +29,4 @@ def test_uri_from_after_a_move_opens_while_an_older_one_waits(start_cluster):
 
     wait_until(lambda: can_read(newer_uri, TIMEOUT_SECONDS / 10) or time.sleep(2),
                "the newer URI opens without the other client")
-    check_promise(is_readable, "the URI from after the move has not opened for 15 s")
+    assert is_readable, "the URI from after the move has not opened for 15 s"

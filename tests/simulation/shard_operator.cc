@@ -15,13 +15,14 @@ namespace {
 
 // Returns success for the refusals that the other operators, earlier removals and small disks
 // cause.
-Status ignore_expected_refusal(const Status& status) {
+Status ignore_expected_refusal(const Status& status, bool may_run_out_of_space) {
   const auto has_text = [&](std::string_view text) {
     return status.error().message.contains(text);
   };
   return !status && (has_error(status, ErrorCode::kNotFound) ||
-                     has_error(status, ErrorCode::kNoSpace) || has_text("has been removed") ||
-                     has_text("is the last one") || has_text("resume-reclamation"))
+                     (has_error(status, ErrorCode::kNoSpace) && may_run_out_of_space) ||
+                     has_text("has been removed") || has_text("is the last one") ||
+                     has_text("resume-reclamation"))
              ? Status()
              : status;
 }
@@ -45,7 +46,8 @@ Task<Status> ShardOperator::run_random_operation() {
   context_.report.record_event("operation: {} {}", operation, shard);
   context_.report.increment_counter(fmt::format("operation.{}", operation));
   const auto response = co_await call_cluster_group(context, methods::kRemoveShard, request);
-  co_return ignore_expected_refusal(response ? Status() : std::unexpected(response.error()));
+  co_return ignore_expected_refusal(response ? Status() : std::unexpected(response.error()),
+                                    context_.may_run_out_of_space());
 }
 
 Task<Status> ShardOperator::move_random_volumes(ShardId destination) {
@@ -70,7 +72,7 @@ Task<Status> ShardOperator::move_random_volumes(ShardId destination) {
   if (status) {
     context_.report.increment_counter("operation.move_to_shard");
   }
-  co_return ignore_expected_refusal(status);
+  co_return ignore_expected_refusal(status, context_.may_run_out_of_space());
 }
 
 }  // namespace caldera::simulation

@@ -47,6 +47,9 @@ Task<ClusterMoveSpace> ClusterMoveSpace::load(ClusterClient& cluster,
     } else {
       space.silent_shards_.insert(shards[index]);
       space.has_silent_removed_shard_ |= is_removed;
+      if (has_error(responses[index], ErrorCode::kUnsupported)) {
+        space.outdated_shards_.insert(shards[index]);
+      }
     }
   }
   NominalCapacityBuilder builder;
@@ -94,6 +97,15 @@ uint64_t ClusterMoveSpace::get_urgent_copy_budget() const {
   return subtract_saturating(to_data_bytes(capacity_bytes_), sum_.live_bytes()) / kBlockSize;
 }
 
+std::string ClusterMoveSpace::describe_silent_shards() const {
+  if (outdated_shards_.empty()) {
+    return fmt::format("shards {} do not answer", fmt::join(silent_shards_, ", "));
+  }
+  return fmt::format(
+      "the leaders of shards {} run a release before 0.5.0: upgrade all metadata nodes first",
+      fmt::join(outdated_shards_, ", "));
+}
+
 bool ClusterMoveSpace::can_store(uint64_t added_bytes) const {
   const uint64_t raw_bytes = to_raw_bytes(sum_.live_bytes() + added_bytes);
   return added_bytes == 0 ||
@@ -105,8 +117,8 @@ Status ClusterMoveSpace::check_fit(uint64_t required_bytes, std::string_view sub
     return {};
   }
   if (!silent_shards_.empty()) {
-    return make_error(ErrorCode::kBusy, "the free space is unknown while shards {} do not answer",
-                      fmt::join(silent_shards_, ", "));
+    return make_error(ErrorCode::kBusy, "the free space is unknown while {}",
+                      describe_silent_shards());
   }
   if (capacity_bytes_ == 0) {
     return make_error(ErrorCode::kBusy, "the free space is unknown: see 'caldera status'");
@@ -123,9 +135,8 @@ Status ClusterMoveSpace::check_fit(uint64_t required_bytes, std::string_view sub
 
 Status ClusterMoveSpace::check_removal_fit(uint64_t required_bytes) const {
   if (has_silent_removed_shard_) {
-    return make_error(ErrorCode::kBusy,
-                      "the size of the copies is unknown while shards {} do not answer",
-                      fmt::join(silent_shards_, ", "));
+    return make_error(ErrorCode::kBusy, "the size of the copies is unknown while {}",
+                      describe_silent_shards());
   }
   return check_fit(required_bytes, "the removal");
 }

@@ -26,12 +26,14 @@ class ClusterMoveSpace {
   uint64_t get_urgent_copy_budget() const;
 
  private:
+  std::string describe_silent_shards() const;
   bool can_store(uint64_t added_bytes) const;
   Status check_fit(uint64_t required_bytes, std::string_view subject) const;
   Status check_removal_fit(uint64_t required_bytes) const;
 
   proto::MoveSpace sum_;
   std::set<ShardId> silent_shards_;
+  std::set<ShardId> outdated_shards_;  // The silent ones whose leader runs an earlier release.
   bool has_silent_removed_shard_ = false;
   uint64_t remaining_reserved_bytes_ = 0;  // In the shards that are not removed.
   uint64_t capacity_bytes_ = 0;            // Raw, as is the next.

@@ -7,6 +7,7 @@
 #include "cluster/shard_move_fixture.h"
 #include "management/metadata_groups.h"
 #include "management/trash.h"
+#include "metadata/cluster/cluster_state.pb.h"
 #include "protocol/cluster_management_methods.h"
 
 namespace caldera::management {
@@ -250,6 +251,27 @@ TEST_F(MoveRecoveryTest, ClusterGroupFromBeforeTheUpgradeGetsTheFormatOfAShard) 
   EXPECT_EQ(load_format_version(), kNewestFormatVersion);
   ASSERT_THAT(list_volume_names(), ElementsAre(kVolume));
   EXPECT_EQ(read_block(open_volume(), 0), make_block('a'));
+}
+
+TEST_F(MoveRecoveryTest, VolumeThatGetsItsFormerNameStaysPinned) {
+  start_with_client();
+  execute(detach_volumes, {kVolume});
+  move_volume(destination);
+  back_up();
+  execute(rename_volume, kVolume, "renamed");
+  restore_group(destination);
+  back_up();
+  std::vector<std::string> pinned_names;
+  for (const std::string_view bytes : backup.pieces.front()) {
+    proto::ClusterCheckpointPiece piece;
+    ASSERT_TRUE(piece.ParseFromString(std::string(bytes)));
+    for (const auto& volume : piece.volumes()) {
+      if (volume.is_pinned()) {
+        pinned_names.push_back(volume.name());
+      }
+    }
+  }
+  EXPECT_THAT(pinned_names, ElementsAre(kVolume));
 }
 
 TEST_F(MoveRecoveryTest, OlderCopyInTheTrashIsListedAndDeleted) {

@@ -41,8 +41,8 @@ volume may then give EIO.
 
 ## Limits
 
-- A fork can still truncate an entry that committed within about 200 ms before all nodes stopped. The
-  witnesses then report the rollback, if they had heard of it.
+- A fork could still truncate an entry that committed within about 200 ms before all nodes stopped, until
+  [release 0.5.0](bugs/returned-disks.md).
 - If 8 witnesses are as old as the metadata, the fork is confirmed, and serves until a newer one answers.
 - A cluster on blank metadata disks with 4 blank storage disks says that a volume does not exist.
 - Seed 4018573 was not replayed. Its symptom is that of a disk that is lost during a vacancy.

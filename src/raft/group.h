@@ -112,6 +112,9 @@ class Group {
   // the first command of this term is applied.
   virtual bool may_follow_recovery() const = 0;
 
+  // The commit index with which this leader was elected. Requires is_leader().
+  virtual uint64_t get_initial_commit_index() const = 0;
+
   // Tells the leader that the log of `group` is known to lack committed entries. That is its own
   // group, or another one, whose disks it may share. While `group` is set, a replica that restarts
   // ignores all that have not, so a disk that holds those entries keeps them.

@@ -48,6 +48,7 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   Error make_not_leader_error() const override;
   uint64_t get_applied_index() const override { return applied_index_; }
   bool may_follow_recovery() const override;
+  uint64_t get_initial_commit_index() const override;
   void set_rolled_back_group(std::optional<GroupId> group) override;
   bool has_conflict_on_disk() const override;
   bool can_answer() const override;
@@ -78,6 +79,15 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
     uint64_t index;
     Instant start_time;
     ProposalHandler handler;
+  };
+
+  // What this replica has learned about the other members while its log has ended in `last_term`.
+  struct DivergenceChecks {
+    uint64_t last_term = 0;
+    std::map<std::string, proto::ReplicaReport> reports;  // By address.
+    std::map<std::string, uint64_t> checked_boot_nonces;  // Their election messages need no check.
+    std::pair<uint64_t, uint64_t> checked_leader;         // As `checked_leader_`.
+    std::pair<uint64_t, uint64_t> ignored_leader;         // Until its history is confirmed.
   };
 
   void complete_write() override;
@@ -112,9 +122,19 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   void install_checkpoint(ReceivedCheckpoint checkpoint);
 
   void deliver_message(const Message& message);
+  void receive_after_divergence_check(const Message& message);
   bool needs_history_check(const Message& message) const;
   Task<> check_history(Message message);
   RollbackCause get_rollback_cause() const;
+  void start_fork_abandonment();
+
+  ConfirmedIndexes predict_confirmed_indexes() const;
+  DivergenceChecks& get_divergence_checks();
+  bool needs_divergence_check(const Message& message);
+  Task<> check_divergence(Message message);
+  // Returns whether this replica may handle `message`, whose sender has reported `sender`.
+  Task<bool> resolve_divergence(const Message& message, const proto::ReplicaReport& sender);
+  Task<std::vector<proto::ReplicaReport>> load_member_reports(proto::Configuration configuration);
 
   bool is_provisional_formation() const;
   bool admit_history(const Message& message);
@@ -175,6 +195,8 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   bool is_abandoning_fork_ = false;               // Implies `is_abandoning_`.
   std::pair<uint64_t, uint64_t> checked_leader_;  // The term and boot nonce that need no check.
   std::set<std::string> history_check_peers_;
+  DivergenceChecks divergence_checks_;
+  std::optional<uint64_t> unconfirmed_fork_index_;  // The first index of the fork to abandon.
   // The first entries came from a leader that was not provisional. The state machine still is,
   // until it has caught up.
   bool has_established_log_ = false;

@@ -112,6 +112,9 @@ bool HostedGroup::may_discard(const proto::ReplicaReport& other) const {
 void HostedGroup::discard_requested_state() {
   const bool is_removed = removal_proof_ && may_discard(*removal_proof_);
   if (std::exchange(is_abandoning_fork_, false)) {
+    if (const std::optional<uint64_t> index = std::exchange(unconfirmed_fork_index_, {})) {
+      CALDERA_ASSERT(predict_confirmed_indexes().committed_index < *index);
+    }
     log_warning("raft_fork_abandoned", {{"group", id_}, {"index", applied_index_}});
     replica_.abandon_fork();
     is_abandoning_ = false;

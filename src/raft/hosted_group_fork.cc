@@ -8,11 +8,6 @@
 namespace caldera::raft {
 namespace {
 
-// A fork and its group may have leaders of the same term.
-std::pair<uint64_t, uint64_t> get_leader_key(const Message& message) {
-  return {message.header.term, message.header.boot_nonce};
-}
-
 // False if the sender has abandoned its fork since it sent `message`.
 bool matches_report(const Message& message, const proto::ReplicaReport& sender) {
   if (const auto* const request = std::get_if<VoteRequest>(&message.body)) {
@@ -24,6 +19,14 @@ bool matches_report(const Message& message, const proto::ReplicaReport& sender) 
 }  // namespace
 
 void HostedGroup::receive_message(const Message& message) {
+  if (!needs_divergence_check(message)) {
+    receive_after_divergence_check(message);
+  } else if (history_check_peers_.insert(message.peer).second) {
+    history_checks_.spawn(check_divergence(message));
+  }
+}
+
+void HostedGroup::receive_after_divergence_check(const Message& message) {
   if (needs_history_check(message)) {
     if (history_check_peers_.insert(message.peer).second) {
       history_checks_.spawn(check_history(message));
@@ -88,10 +91,14 @@ Task<> HostedGroup::check_history(Message message) {
     deliver_message(message);
   } else if (applied_index_ == own.commit_index() && !context_.store.get_damage()) {
     replica_.raise_min_target_version(own_version + 1);
-    is_abandoning_ = is_abandoning_fork_ = true;
-    update_activity();
-    context_.store.request_checkpoint();
+    start_fork_abandonment();
   }
+}
+
+void HostedGroup::start_fork_abandonment() {
+  is_abandoning_ = is_abandoning_fork_ = true;
+  update_activity();
+  context_.store.request_checkpoint();
 }
 
 }  // namespace caldera::raft

@@ -20,6 +20,11 @@ bool HostedGroup::may_follow_recovery() const {
   return leadership == nullptr || leadership->get_predecessor_term() != last_command_term_;
 }
 
+uint64_t HostedGroup::get_initial_commit_index() const {
+  CALDERA_ASSERT(is_leader());
+  return replica_.get_leadership()->get_initial_commit_index();
+}
+
 bool HostedGroup::has_conflict_on_disk() const {
   return std::ranges::any_of(context_.transport.get_clients(), [](const auto& client) {
     return !client.second->make_report().conflict().empty();

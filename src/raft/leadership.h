@@ -19,6 +19,8 @@ class Leadership {
   uint64_t get_first_index() const { return first_index_; }
   bool has_committed_entry() const { return state_.commit_index >= first_index_; }
 
+  uint64_t get_initial_commit_index() const { return initial_commit_index_; }
+
   // The term of the entry before the first one. Absent after a recovery election.
   std::optional<uint64_t> get_predecessor_term() const { return predecessor_term_; }
 
@@ -104,6 +106,7 @@ class Leadership {
   bool has_unconfirmed_removal_ = false;
 
   uint64_t first_index_;
+  uint64_t initial_commit_index_ = state_.commit_index;
   std::optional<uint64_t> predecessor_term_;
   uint64_t durable_index_ = 0;
   bool is_self_trusted_;

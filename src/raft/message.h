@@ -100,6 +100,11 @@ struct Message {
   LinkConditions link;  // Of an incoming message.
 };
 
+// Identifies the leader that has sent `message`. A fork and its group may have the same terms.
+inline std::pair<uint64_t, uint64_t> get_leader_key(const Message& message) {
+  return {message.header.term, message.header.boot_nonce};
+}
+
 // Appends the header and the body of `message` to `bytes`. Its entries travel separately.
 void encode_message(uint32_t group, const Message& message, std::string& bytes);
 

@@ -1,5 +1,7 @@
 #include "raft/report_comparison.h"
 
+#include <set>
+
 #include "raft/configuration.h"
 #include "raft/generation.h"
 #include "raft/log.h"
@@ -33,6 +35,14 @@ bool has_committed_absence(const ReplicaReport& other, uint64_t replica_id) {
          !has_replica(other.configuration(), replica_id);
 }
 
+// Returns 0 if `replica` no longer knows the term at `index`.
+uint64_t find_term(const ReplicaReport& replica, uint64_t index) {
+  const auto& starts = replica.term_starts();
+  const auto next =
+      std::ranges::upper_bound(starts, index, {}, &proto::LogPrefix::TermStart::index);
+  return next == starts.begin() ? 0 : std::prev(next)->term();
+}
+
 }  // namespace
 
 bool holds_entry(const ReplicaReport& replica, uint64_t index, uint64_t term) {
@@ -44,11 +54,8 @@ bool holds_entry(const ReplicaReport& replica, uint64_t index, uint64_t term) {
 }
 
 bool holds_entry_of(const ReplicaReport& replica, const ReplicaReport& source, uint64_t index) {
-  const auto& starts = source.term_starts();
-  const auto next =
-      std::ranges::upper_bound(starts, index, {}, &proto::LogPrefix::TermStart::index);
-  return index == 0 || next == starts.begin() ||
-         holds_entry(replica, index, std::prev(next)->term());
+  const uint64_t term = find_term(source, index);
+  return index == 0 || term == 0 || holds_entry(replica, index, term);
 }
 
 bool proves_removal(const ReplicaReport& other, const ReplicaReport& replica) {
@@ -94,6 +101,56 @@ bool proves_unserved_fork(const ReplicaReport& other, const ReplicaReport& repli
          !holds_entry_of(other, replica,
                          replica.last_term() >= other.last_term() ? replica.last_index()
                                                                   : replica.commit_index());
+}
+
+std::optional<DivergentEntry> find_divergent_entry(const ReplicaReport& other,
+                                                   const ReplicaReport& replica) {
+  if (other.configuration().target_version() != replica.configuration().target_version() ||
+      other.hard_state().has_predecessor() || replica.hard_state().has_predecessor() ||
+      other.is_inactive() || replica.is_inactive()) {
+    return std::nullopt;
+  }
+  std::set<uint64_t> start_indexes;
+  for (const ReplicaReport* report : {&other, &replica}) {
+    for (const proto::LogPrefix::TermStart& start : report->term_starts()) {
+      if (start.index() <= std::min(other.last_index(), replica.last_index())) {
+        start_indexes.insert(start.index());
+      }
+    }
+  }
+  for (bool shares_entry = false; const uint64_t index : start_indexes) {
+    const uint64_t other_term = find_term(other, index);
+    const uint64_t own_term = find_term(replica, index);
+    if (other_term != 0 && own_term != 0 && other_term != own_term) {
+      return shares_entry ? std::optional(DivergentEntry{index, other_term}) : std::nullopt;
+    }
+    shares_entry |= other_term != 0 && other_term == own_term;
+  }
+  return std::nullopt;
+}
+
+bool supersedes_unconfirmed_fork(const ReplicaReport& other, const ReplicaReport& replica,
+                                 const ConfirmedIndexes& indexes) {
+  const std::optional<DivergentEntry> entry = find_divergent_entry(other, replica);
+  if (!entry || !other.conflict().empty() || other.is_rolled_back() ||
+      indexes.last_index >= replica.last_index()) {
+    return false;
+  }
+  const bool resists_overwrite = replica.commit_index() >= entry->index ||
+                                 std::pair(replica.last_term(), replica.last_index()) >
+                                     std::pair(other.last_term(), other.last_index());
+  // Old disks may hold a proposal that a later leader has dropped. That leader then was confirmed.
+  const bool has_dropped_proposals =
+      indexes.committed_index < entry->index && other.confirmed_index() >= entry->index &&
+      find_term(other, other.confirmed_index()) > find_term(replica, indexes.last_index);
+  return resists_overwrite && (indexes.last_index < entry->index || has_dropped_proposals);
+}
+
+bool overwrites_without_confirmation(const ReplicaReport& leader, const ReplicaReport& replica,
+                                     const ConfirmedIndexes& indexes) {
+  const std::optional<DivergentEntry> entry = find_divergent_entry(leader, replica);
+  return entry && replica.commit_index() < entry->index && entry->index <= indexes.last_index &&
+         leader.confirmed_index() != 0 && leader.confirmed_index() < entry->index;
 }
 
 }  // namespace caldera::raft

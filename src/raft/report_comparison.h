@@ -1,7 +1,10 @@
 // Compares the reports of two replicas of one group.
 #pragma once
 
+#include <optional>
+
 #include "raft/replica_report.pb.h"
+#include "raft/state_machine.h"
 
 namespace caldera::raft {
 
@@ -27,5 +30,29 @@ bool supersedes_layout(const proto::ReplicaReport& other, const proto::ReplicaRe
 // Whether, in addition, `replica` has committed another entry, or would outrank `other` in an
 // election.
 bool proves_unserved_fork(const proto::ReplicaReport& other, const proto::ReplicaReport& replica);
+
+// The first entry of one log at whose index another log has a different entry.
+struct DivergentEntry {
+  bool operator==(const DivergentEntry&) const = default;
+
+  uint64_t index = 0;
+  uint64_t term = 0;
+};
+
+// Returns that entry of `other`, if both logs have one layout and provably share all earlier ones.
+std::optional<DivergentEntry> find_divergent_entry(const proto::ReplicaReport& other,
+                                                   const proto::ReplicaReport& replica);
+
+// Whether `other` contradicts only entries of `replica` that were never acknowledged, and Raft
+// would not let it overwrite them. `indexes` describe the log of `replica`.
+bool supersedes_unconfirmed_fork(const proto::ReplicaReport& other,
+                                 const proto::ReplicaReport& replica,
+                                 const ConfirmedIndexes& indexes);
+
+// Whether `leader` would overwrite a command of `replica` that may have been acknowledged, with
+// entries that no witness has confirmed. `indexes` describe the log of `replica`.
+bool overwrites_without_confirmation(const proto::ReplicaReport& leader,
+                                     const proto::ReplicaReport& replica,
+                                     const ConfirmedIndexes& indexes);
 
 }  // namespace caldera::raft

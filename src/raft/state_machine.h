@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -42,6 +43,19 @@ class CheckpointRestorer {
   virtual Status finish() = 0;
 };
 
+struct LoggedCommand {
+  uint64_t index = 0;
+  std::string_view data;
+};
+
+// Which commands of a log may have been acknowledged. The defaults stand for all of them.
+struct ConfirmedIndexes {
+  uint64_t last_index = UINT64_MAX;  // None after this one.
+  // The commands from this index, exclusive, to `last_index` were not known to be committed when
+  // the log's unconfirmed part began. Only an earlier leader can have acknowledged them.
+  uint64_t committed_index = UINT64_MAX;
+};
+
 class StateMachine {
  public:
   virtual ~StateMachine() = default;
@@ -67,6 +81,12 @@ class StateMachine {
   // forked from old or blank disks has no such command of its own, so a forced quorum can drop it.
   // An upper bound replaces an index that is unknown, and may exceed the applied index.
   virtual uint64_t get_confirmed_index() const { return 0; }
+
+  // Returns upper bounds for the log that continues the applied state with `unapplied_commands`.
+  virtual ConfirmedIndexes predict_confirmed_indexes(
+      std::span<const LoggedCommand> /*unapplied_commands*/) const {
+    return {};
+  }
 
   // Whether the group has served nothing since it formed, or since its generation started.
   virtual bool is_provisional() const { return false; }

@@ -14,7 +14,6 @@ constexpr size_t kMaxBatchPayloadSize = 4 * kMiB;
 constexpr Duration kWatchDuration = 10s;
 constexpr Duration kWatchRetryDelay = 100ms;
 constexpr Duration kCheckpointPieceTimeout = 60s;
-constexpr Duration kReportTimeout = 3s;
 constexpr Backoff kKeepAliveInterval{.min_delay = 1s, .max_delay = 10s};
 
 }  // namespace
@@ -155,12 +154,13 @@ Task<Status> Transport::send_checkpoint_piece(std::string address, proto::Checkp
   co_return Status();
 }
 
-Task<Result<proto::ReplicaReport>> Transport::load_report(std::string address, GroupId id) {
+Task<Result<proto::ReplicaReport>> Transport::load_report(std::string address, GroupId id,
+                                                          Duration timeout) {
   CO_ASSIGN_OR_RETURN(const Address parsed, parse_address(address));
   proto::HostReportRequest request;
   request.set_group(id);
   CO_ASSIGN_OR_RETURN(const auto response, co_await rpc_.call(parsed, kGetHostReport, request, {},
-                                                              {.timeout = kReportTimeout}));
+                                                              {.timeout = timeout}));
   const auto& replicas = response.body.replicas();
   const auto replica = std::ranges::find(replicas, id, &proto::ReplicaReport::group);
   if (replica == replicas.end() || !response.body.disk_damage().empty()) {

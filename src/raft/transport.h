@@ -11,6 +11,8 @@
 
 namespace caldera::raft {
 
+inline constexpr Duration kReportTimeout = 3s;
+
 // An open group, as the Transport sees it.
 class TransportClient {
  public:
@@ -40,7 +42,8 @@ class Transport {
   // The message may be lost.
   void send_message(GroupId id, const Message& message);
   Task<Status> send_checkpoint_piece(std::string address, proto::CheckpointPiece piece);
-  Task<Result<proto::ReplicaReport>> load_report(std::string address, GroupId id);
+  Task<Result<proto::ReplicaReport>> load_report(std::string address, GroupId id,
+                                                 Duration timeout = kReportTimeout);
 
   // The handlers of the methods in methods.h. Messages for groups that are not open are dropped.
   void handle_batch(const rpc::IncomingMessage& batch);

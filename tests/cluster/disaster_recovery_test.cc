@@ -286,7 +286,7 @@ TEST_F(DisasterRecoveryTest, ForkDoesNotReplaceTheLastEntryOfAnIdleGroup) {
   ASSERT_TRUE(write_block(client, 0, 'b'));
   run_for(400ms);
   Images current_images = save_images();
-  current_images.pop_back();
+  current_images.resize(kMetadataNodeCount / 2);  // A quorum of them would end the fork.
 
   restart_nodes(NodeRole::kMetadata, old_images);
   run_for(10s);

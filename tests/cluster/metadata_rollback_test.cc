@@ -284,7 +284,12 @@ TEST_P(DiskReturnTest, CurrentDisksMayReturnOneAtATime) {
   restart_nodes(NodeRole::kMetadata, old_images);
   for (size_t index = 0; index < kMetadataNodeCount; ++index) {
     run_for(10s);
-    expect_problem(Health::kUnavailable, "was rolled back");
+    if (index <= kMetadataNodeCount / 2) {
+      expect_problem(Health::kUnavailable, "was rolled back");
+    } else {  // The group tolerates the remaining old disks.
+      ASSERT_THAT(get_status().problems, testing::IsEmpty());
+      EXPECT_EQ(read_block(connect(volume_uri), 0), make_block('b'));
+    }
     replace_metadata_disk(index, current_images);
   }
   run_for(60s);

@@ -87,8 +87,8 @@ TEST_F(ReplicaRemovalTest, HaltedReplicaOfAFormerMemberBlocksNoGroupAfterARecove
   apply_to_nodes({3}, &Process::crash);
   replace_metadata_disks({4, 5, 6}, old_images);
   run_for(10s);
-  replace_metadata_disks({4, 5}, current_images);
-  apply_to_nodes({6}, &Process::restart);
+  replace_metadata_disks({4}, current_images);  // A quorum of them would end the fork.
+  apply_to_nodes({5, 6}, &Process::restart);
   run_for(10s);
   const uint64_t halt_count = get_counter("log.raft_group_halted");
   links.heal();

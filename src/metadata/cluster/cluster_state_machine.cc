@@ -261,6 +261,17 @@ FormatVersion ClusterStateMachine::get_command_version(std::string_view command)
   return message.format_version();
 }
 
+raft::ConfirmedIndexes ClusterStateMachine::predict_confirmed_indexes(
+    std::span<const raft::LoggedCommand> unapplied_commands) const {
+  return state_->history.predict_confirmed_indexes(
+      unapplied_commands, [](std::string_view command) {
+        proto::ClusterCommand message;
+        CALDERA_ASSERT(parse_message(to_bytes(command), message));
+        return message.has_begin_recovery() ? std::nullopt
+                                            : std::optional(message.change_history());
+      });
+}
+
 std::string encode_cluster_command(proto::ClusterCommand command, FormatVersion version) {
   command.set_format_version(version);
   return command.SerializeAsString();

@@ -38,6 +38,8 @@ class ClusterStateMachine final : public raft::StateMachine {
   uint64_t get_confirmed_index() const override {
     return has_had_volume() ? state_->history.get_confirmed_index() : 0;
   }
+  raft::ConfirmedIndexes predict_confirmed_indexes(
+      std::span<const raft::LoggedCommand> unapplied_commands) const override;
 
   bool is_provisional() const override {
     const History& history = state_->history;

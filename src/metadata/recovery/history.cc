@@ -28,6 +28,26 @@ uint64_t History::get_confirmed_index() const {
              : std::max(get_position() - record_.offset(), record_.position_bound());
 }
 
+raft::ConfirmedIndexes History::predict_confirmed_indexes(
+    std::span<const raft::LoggedCommand> unapplied_commands,
+    const ChangeParser& parse_change) const {
+  proto::ChangeHistoryRequest confirmation;
+  confirmation.set_needs_confirmation(false);
+  History history = *this;
+  for (const raft::LoggedCommand& command : unapplied_commands) {
+    history.advance_to_index(command.index);
+    history.apply_change(parse_change(command.data).value_or(confirmation));
+  }
+  if (history.is_reconciling()) {
+    return {};  // A recovery acts on its commands before any confirmation.
+  }
+  const uint64_t index = history.get_confirmed_index();
+  return {.last_index = index,
+          .committed_index = history.record_.has_initial_commit_index()
+                                 ? std::min(index, history.record_.initial_commit_index())
+                                 : index};
+}
+
 bool History::includes_position(uint64_t position) const {
   const auto& bounds = record_.gap_bounds();
   const auto bound = std::ranges::lower_bound(bounds, position);
@@ -48,6 +68,9 @@ void History::apply_change(const proto::ChangeHistoryRequest& change) {
     record_.set_confirmed_index(change.gap_length() != 0 ? previous_position_ - record_.offset()
                                                          : get_confirmed_index());
     record_.set_confirmed_position(change.gap_length() != 0 ? previous_position_ : get_position());
+    if (change.has_initial_commit_index()) {
+      record_.set_initial_commit_index(change.initial_commit_index());
+    }
   }
   if (change.gap_length() != 0) {
     record_.set_offset(record_.offset() + change.gap_length());
@@ -61,6 +84,9 @@ void History::apply_change(const proto::ChangeHistoryRequest& change) {
   }
   if (change.has_needs_confirmation()) {
     record_.set_needs_confirmation(change.needs_confirmation());
+  }
+  if (!needs_confirmation()) {
+    record_.clear_initial_commit_index();
   }
   witnessed_position_ = std::max(witnessed_position_, change.witnessed_position());
   if (!change.witness_gateway().empty()) {

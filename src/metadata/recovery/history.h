@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 
 #include "metadata/recovery/history_log.pb.h"
 #include "raft/generation.h"
+#include "raft/state_machine.h"
 
 namespace caldera {
 
@@ -51,6 +53,14 @@ class History {
   uint64_t get_confirmed_position() const {
     return needs_confirmation() ? record_.confirmed_position() : get_position();
   }
+
+  // Returns the change that a command makes to the history, or std::nullopt if that is unknown.
+  using ChangeParser = std::function<std::optional<proto::ChangeHistoryRequest>(std::string_view)>;
+
+  // Implements raft::StateMachine::predict_confirmed_indexes().
+  raft::ConfirmedIndexes predict_confirmed_indexes(
+      std::span<const raft::LoggedCommand> unapplied_commands,
+      const ChangeParser& parse_change) const;
 
   proto::RecoveryPhase get_phase() const { return record_.phase(); }
   bool is_reconciling() const { return get_phase() == proto::RECOVERY_PHASE_RECONCILING; }

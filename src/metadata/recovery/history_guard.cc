@@ -269,6 +269,9 @@ Task<> HistoryGuard::start_timeline(bool needs_confirmation) {
     timeline.set_gap_length(1 + cluster_.get_runtime().random.draw_below(UINT32_MAX));
   }
   timeline.set_needs_confirmation(needs_confirmation);
+  if (needs_confirmation && group_.replica.get_format_version() >= kFormatVersion5) {
+    timeline.set_initial_commit_index(group_.replica.get_initial_commit_index());
+  }
   co_await commit_change(timeline);
 }
 

@@ -75,6 +75,19 @@ uint64_t find_request_index(const Request& request) {
   }
 }
 
+// Format version 1 wraps its changes, and does not advance the position for every command.
+std::optional<proto::ChangeHistoryRequest> parse_history_change(std::string_view command) {
+  proto::ChangeHistoryRequest change;
+  if (static_cast<uint8_t>(command.at(0)) < kFormatVersion2) {
+    return std::nullopt;
+  }
+  if (command.at(1) == commands::kChangeHistory.type &&
+      !parse_message(to_bytes(command.substr(kCommandHeaderSize)), change)) {
+    return std::nullopt;
+  }
+  return change;
+}
+
 }  // namespace
 
 ShardStateMachine::ShardStateMachine(ShardId shard, TimeSource read_clock)
@@ -182,6 +195,11 @@ std::unique_ptr<raft::CheckpointRestorer> ShardStateMachine::begin_restore() {
 FormatVersion ShardStateMachine::get_command_version(std::string_view command) const {
   CALDERA_ASSERT(command.size() >= kCommandHeaderSize);
   return static_cast<uint8_t>(command[0]);
+}
+
+raft::ConfirmedIndexes ShardStateMachine::predict_confirmed_indexes(
+    std::span<const raft::LoggedCommand> unapplied_commands) const {
+  return state_.history.predict_confirmed_indexes(unapplied_commands, parse_history_change);
 }
 
 std::string encode_command(uint8_t type, const google::protobuf::MessageLite& request,

@@ -39,6 +39,8 @@ class ShardStateMachine final : public raft::StateMachine {
     const bool has_had_volume = state_.last_identifier != 0;
     return has_had_volume ? state_.history.get_confirmed_index() : 0;
   }
+  raft::ConfirmedIndexes predict_confirmed_indexes(
+      std::span<const raft::LoggedCommand> unapplied_commands) const override;
   bool is_provisional() const override {
     const History& history = state_.history;
     return history.is_reconciling() || state_.applied_index == 0 ||

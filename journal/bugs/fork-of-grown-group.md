@@ -20,7 +20,7 @@ An unconfirmed history also forgets no term. A fork used to overwrite a current 
 **Tests.** `test_abandoned_forks.py`, `GrownGroupTest`, `GrowthAdvancesThePositionOfAnIdleShard`,
 `UnconfirmedForkDetectsItsConflictAfterAnyNumberOfTerms`.
 
-**Limit.** A fork that old witnesses have confirmed still forgets its conflict after 256 terms.
+**Limit.** A fork that old witnesses have confirmed forgot its conflict after 256 terms, [until format version 5](forgotten-terms.md).
 
 ## A second halt
 

@@ -105,6 +105,9 @@ void HostedGroup::process_output() {
   context_.store.raise_format_version(state_machine_.get_format_version());
   update_leadership();
   replica_.set_confirmed_index(state_machine_.get_confirmed_index());
+  if (state_machine_.get_format_version() >= kFormatVersion5) {
+    replica_.enable_term_ranges();
+  }
   replica_.discard_entries(applied_index_, !transfer_targets_.empty(), now);
   leader_deadline_ = Instant::max();
   if (Leadership* const leadership = replica_.get_leadership()) {

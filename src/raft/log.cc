@@ -5,12 +5,17 @@ namespace {
 
 constexpr size_t kMaxKnownTermCount = 256;
 
+// A fork starts with a recovery election, which nearly always raises the term by more.
+constexpr uint64_t kMaxTermGapInRange = 4;
+
 }  // namespace
 
 Log::Log(const proto::LogPrefix& prefix)
     : prefix_index_(prefix.index()),
       prefix_term_(prefix.term()),
-      configurations_{{prefix.index(), prefix.configuration()}} {
+      configurations_{{prefix.index(), prefix.configuration()}},
+      term_ranges_(prefix.term_ranges().begin(), prefix.term_ranges().end()),
+      has_term_ranges_(!term_ranges_.empty()) {
   for (const proto::LogPrefix::TermStart& start : prefix.term_starts()) {
     record_term(start.index(), start.term());
   }
@@ -37,7 +42,28 @@ bool Log::lacks_entry(uint64_t index, uint64_t term) const {
     return !has_entry(index, term);
   }
   const auto next = terms_.upper_bound(index);
-  return next == terms_.begin() ? term > next->second : term != std::prev(next)->second;
+  if (next != terms_.begin()) {
+    return term != std::prev(next)->second;
+  }
+  const auto next_range =
+      std::ranges::upper_bound(term_ranges_, index, {}, &proto::LogPrefix::TermRange::index);
+  if (next_range == term_ranges_.begin()) {
+    return term > (term_ranges_.empty() ? next->second : next_range->first_term());
+  }
+  return term < std::prev(next_range)->first_term() || term > std::prev(next_range)->last_term();
+}
+
+void Log::merge_oldest_term() {
+  const auto [index, term] = *terms_.begin();
+  terms_.erase(terms_.begin());
+  if (!has_term_ranges_) {
+    return;
+  }
+  if (term_ranges_.empty() || term > term_ranges_.back().last_term() + kMaxTermGapInRange) {
+    term_ranges_.emplace_back().set_index(index);
+    term_ranges_.back().set_first_term(term);
+  }
+  term_ranges_.back().set_last_term(term);
 }
 
 proto::LogPrefix Log::get_prefix(uint64_t index) const {
@@ -51,6 +77,7 @@ proto::LogPrefix Log::get_prefix(uint64_t index) const {
     start.set_index(first_index);
     start.set_term(term);
   }
+  prefix.mutable_term_ranges()->Add(term_ranges_.begin(), term_ranges_.end());
   return prefix;
 }
 
@@ -91,7 +118,7 @@ void Log::discard_first_entry() {
   }
   if (terms_.size() > kMaxKnownTermCount &&
       std::next(terms_.begin())->first <= std::min(prefix_index_, retained_index_)) {
-    terms_.erase(terms_.begin());
+    merge_oldest_term();
   }
   prefix_term_ = slot.entry.get_term();
   prefix_end_offset_ = slot.end_offset;

@@ -29,7 +29,7 @@ class Log {
   }
 
   // Whether the log provably lacks an entry with `index` and `term`. The terms of discarded entries
-  // are known for a bounded number of terms.
+  // are known exactly for a bounded number of terms, and otherwise at most as a range.
   bool lacks_entry(uint64_t index, uint64_t term) const;
 
   // `index` is in (prefix index, last index].
@@ -57,6 +57,9 @@ class Log {
   // Exempts the terms from `index` on from the bound of lacks_entry(). Zero exempts none.
   void retain_terms_from(uint64_t index) { retained_index_ = index == 0 ? UINT64_MAX : index; }
 
+  // Merges the terms beyond that bound into ranges, instead of forgetting them.
+  void enable_term_ranges() { has_term_ranges_ = true; }
+
   void append(Entry entry);
   void truncate_after(uint64_t index);
   void discard_first_entry();
@@ -73,6 +76,7 @@ class Log {
     return std::ranges::prev(configurations_.end(), 2, configurations_.begin());
   }
   void record_term(uint64_t index, uint64_t term);
+  void merge_oldest_term();
   const Slot& get_slot(uint64_t index) const;
   uint64_t get_end_offset(uint64_t index) const {
     return index <= prefix_index_ ? prefix_end_offset_ : get_slot(index).end_offset;
@@ -85,6 +89,8 @@ class Log {
   std::deque<Slot> slots_;
   Configurations configurations_;       // One or two of them are at or before the prefix index.
   std::map<uint64_t, uint64_t> terms_;  // By the first index known to have the term.
+  std::vector<proto::LogPrefix::TermRange> term_ranges_;  // They end where `terms_` starts.
+  bool has_term_ranges_;
 };
 
 }  // namespace caldera::raft

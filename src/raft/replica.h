@@ -83,6 +83,7 @@ class Replica {
   void clear_position_limit();
 
   void set_confirmed_index(uint64_t index) { state_.log.retain_terms_from(index); }
+  void enable_term_ranges() { state_.log.enable_term_ranges(); }
   void set_disk_damaged(bool is_damaged) { state_.is_disk_damaged = is_damaged; }
   void set_rollback_cause(RollbackCause cause) { state_.rollback_cause = cause; }
 

@@ -449,6 +449,34 @@ TEST_F(RaftRecoveryElection, UnconfirmedForkDetectsItsConflictAfterAnyNumberOfTe
   expect_halted_group();
 }
 
+TEST_F(RaftRecoveryElection, ConfirmedForkDetectsItsConflictAfterAnyNumberOfTerms) {
+  cluster.expect_commit(0s);
+  cluster.expect_commit(0s);
+  const std::vector current_disks{cluster.get_node(0).disk};
+  cluster.disable_checks();
+  restart_nodes(all_nodes, old_disks);
+  for (const size_t node : all_nodes) {
+    cluster.get_node(node).replica->enable_term_ranges();
+  }
+  for (int term_count = 0; term_count < 300; ++term_count) {
+    cluster.run_for(1s);
+    const size_t leader = cluster.find_leader().value();
+    ASSERT_TRUE(cluster.get_leadership(leader)->start_transfer(leader == 6 ? "5" : "6",
+                                                               cluster.get_time()));
+  }
+  cluster.run_for(1s);
+  const Log& log = cluster.get_state(6).log;
+  const proto::LogPrefix prefix = log.get_prefix(log.get_last_index());
+  EXPECT_LE(prefix.term_starts_size(), 260);
+  EXPECT_LE(prefix.term_ranges_size(), 4);
+  const Log& current_log = current_disks[0].log;
+  EXPECT_TRUE(Log(prefix).lacks_entry(current_log.get_last_index(), current_log.get_last_term()));
+  EXPECT_FALSE(
+      Log(prefix).lacks_entry(old_disks[0].log.get_last_index(), old_disks[0].log.get_last_term()));
+  restart_nodes({0}, current_disks);
+  expect_halted_group();
+}
+
 // The histories differ at the end of the shorter one, or in entries that the leader has discarded.
 class RaftConflict : public RaftRecoveryElection, public testing::WithParamInterface<int> {
  protected:

@@ -65,6 +65,6 @@ simulation has the fault `old_metadata_disks_from_vacancy`.
 
 ## Limits
 
-The members that are out may be healthy: [a leader with cut links vacates them](bugs/cut-leader-vacates-members.md).
+The members that were out could be healthy: [a leader with cut links vacated them](bugs/cut-leader-vacates-members.md).
 
 A leader of 0.3.0 uses its own rule. Copies from a vacancy that such a leader filled can still fork.

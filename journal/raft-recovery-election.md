@@ -68,4 +68,4 @@ These were reasoned, not measured, except where a macro of the model is named.
 - A vacancy is filled by a majority of the remaining voters, which is 3 of 4 or 5. If exactly those three
   return to copies from that time, and the other voters never caught up, they elect a leader without the
   returned members. That takes four faults, and rule 6 halts the group when those members answer.
-- Each new leader counts the 20 s again.
+- Each new leader counted the 20 s again, [until release 0.5.0](bugs/restart-needs-every-link.md).

@@ -121,6 +121,9 @@ class MetadataNode {
     server_.handle(methods::kProbeWitnesses, [this](proto::GetHistoryStatusRequest request) {
       return probe_witnesses(cluster_, ShardId(request.shard()));
     });
+    server_.handle(methods::kProbeWitnessQuorum, [this](proto::GetHistoryStatusRequest request) {
+      return probe_witness_quorum(cluster_, ShardId(request.shard()));
+    });
     server_.handle(methods::kGetWallTime, report_wall_time);
     server_.handle(methods::kFormCluster, [this](proto::Empty) { return form_cluster(); });
     CO_RETURN_IF_ERROR(server_.listen(options_.listen_address.value_or(options_.address)));

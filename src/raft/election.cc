@@ -36,6 +36,31 @@ void Election::start_round(proto::Configuration configuration,
   votes_.clear();
 }
 
+void Election::record_silent_members(const std::string& own_address) {
+  std::vector<std::string> voters;
+  for (const proto::Member& member : configuration_.members() | std::views::filter(is_voter)) {
+    if (const Vote* vote = find_granted_vote(member);
+        vote != nullptr && !vote->is_forwarded && member.address() != own_address) {
+      voters.push_back(member.address());
+    }
+  }
+  if (voters.empty() || voters.size() + 1 < get_quorum_size(configuration_) ||
+      get_outcome() != Outcome::kUndecided) {
+    return;
+  }
+  ++forwarder_selection_count_;
+  for (const proto::Member& member : recovery_members_) {
+    if (!votes_.contains(member.address())) {
+      forwarders_[member.address()] = voters[forwarder_selection_count_ % voters.size()];
+    }
+  }
+}
+
+std::string Election::select_forwarder(const std::string& address) const {
+  const auto forwarder = forwarders_.find(address);
+  return forwarder == forwarders_.end() ? "" : forwarder->second;
+}
+
 std::set<std::string> Election::list_addresses() const {
   std::set<std::string> addresses;
   const auto output = std::inserter(addresses, addresses.end());
@@ -45,6 +70,9 @@ std::set<std::string> Election::list_addresses() const {
 }
 
 Election::Outcome Election::add_vote(const std::string& address, Vote vote) {
+  if (!vote.is_forwarded) {
+    forwarders_.erase(address);
+  }
   votes_[address] = vote;
   return get_outcome();
 }
@@ -110,12 +138,14 @@ bool Election::has_majority_with_replacements() const {
 }
 
 // What a damaged disk has lost never returns, so waiting for it gains nothing. It is skipped only
-// with a spare vote, which covers for an old disk among the voters.
+// with a spare vote, which covers for an old disk among the voters. The disk of an earlier voter
+// at the member's address answers like any old disk, but its vote does not count.
 bool Election::is_recovery_blocked(bool has_spare_vote) const {
   const auto is_awaited = [&](const proto::Member& member) {
     const auto vote = votes_.find(member.address());
     const bool is_damaged = vote != votes_.end() && vote->second.response.is_disk_damaged;
-    return find_vote(member) == nullptr && !is_declared_lost(member.replica_id()) &&
+    const bool is_old_disk = vote != votes_.end() && vote->second.response.is_covered_voter != 0;
+    return find_vote(member) == nullptr && !is_declared_lost(member.replica_id()) && !is_old_disk &&
            !(is_damaged && has_spare_vote);
   };
   return std::ranges::any_of(recovery_members_, is_awaited) ||

@@ -37,12 +37,20 @@ class Election {
     uint64_t replica_id = 0;
     uint64_t boot_nonce = 0;
     bool is_recovering = false;
+    bool is_forwarded = false;
     VoteResponse response;
   };
 
   // Forgets the votes. Voters of `configuration` without a replica id are those of a group that
   // has not formed yet: all of them must vote.
   void start_round(proto::Configuration configuration, std::vector<proto::Member> recovery_members);
+
+  // Ends a round. If a quorum that the candidate at `own_address` reaches has voted for it, the
+  // members that have not answered are also asked through one of those from now on.
+  void record_silent_members(const std::string& own_address);
+
+  // Returns the member through which `address` is also asked, or an empty string.
+  std::string select_forwarder(const std::string& address) const;
 
   // Returns the addresses to ask in this round, the candidate's included.
   std::set<std::string> list_addresses() const;
@@ -69,6 +77,8 @@ class Election {
   proto::Configuration configuration_;
   std::vector<proto::Member> recovery_members_;
   std::map<std::string, Vote> votes_;
+  std::map<std::string, std::string> forwarders_;  // By the address of the silent member.
+  size_t forwarder_selection_count_ = 0;
   std::set<uint64_t> lost_replica_ids_;
 };
 

@@ -9,7 +9,11 @@ namespace {
 constexpr int kDelayFactor = 3;
 
 constexpr int kCandidatesPerRound = 8;
-constexpr uint64_t kMaxElectionBackoff = 4;
+
+// The limit of a round grows by one election timeout with each of the first terms without a winner.
+// It then doubles, because a recovery election needs the vote of the slowest disk too.
+constexpr uint64_t kLinearBackoffTermCount = 4;
+constexpr uint64_t kMaxBackoffDoublingCount = 4;
 
 }  // namespace
 
@@ -117,8 +121,11 @@ void ElectionTimer::wait_for_pre_votes(Instant now) {
 
 // Each term without a winner quadruples the timeout, so that an election also ends on slow disks.
 void ElectionTimer::wait_for_result(uint64_t empty_term_count, Instant now) {
-  const auto count =
-      static_cast<int>(std::clamp<uint64_t>(empty_term_count, 1, kMaxElectionBackoff));
+  const uint64_t doubling_count = std::clamp(empty_term_count, kLinearBackoffTermCount,
+                                             kLinearBackoffTermCount + kMaxBackoffDoublingCount) -
+                                  kLinearBackoffTermCount;
+  const auto count = static_cast<int>(
+      std::clamp<uint64_t>(empty_term_count, 1, kLinearBackoffTermCount) << doubling_count);
   const Backoff backoff{link_ ? get_round_timeout() : options_.election_timeout,
                         options_.election_timeout * count};
   const Duration timeout = backoff.get_delay(2 * std::max<uint64_t>(empty_term_count, 1) - 1);

@@ -39,8 +39,11 @@ class SharedLogHost final : public Host {
     });
     server.handle(kWatchPeer, [](proto::Empty) { return Transport::handle_watch(); });
     server.handle(kGetHostReport, [this](proto::HostReportRequest request) {
-      return make_report(std::move(request));
+      return request.address().empty() ? make_report(std::move(request))
+                                       : forward_report_request(std::move(request));
     });
+    handle_notification(server, kForwardVote, &Transport::handle_forwarded_vote);
+    handle_notification(server, kReportSilence, &Transport::handle_silence_report);
     server.handle(kDeclareLost, [this](proto::LostReplicas replicas) {
       return declare_lost(std::move(replicas));
     });
@@ -90,6 +93,25 @@ class SharedLogHost final : public Host {
   Task<Error> wait_for_failure() override { return store_->wait_for_failure(); }
 
  private:
+  template <typename Request, typename Handler>
+  void handle_notification(rpc::Server& server, rpc::Method<Request, void> method,
+                           Handler handler) {
+    server.handle(rpc::RawMethod{method.id},
+                  [this, handler](const rpc::IncomingMessage& message, rpc::Responder) {
+                    if (const Result<Request> request = parse_message<Request>(message.body)) {
+                      std::invoke(handler, transport_, *request);
+                    }
+                  });
+  }
+
+  Task<Result<proto::HostReport>> forward_report_request(proto::HostReportRequest request) {
+    if (!transport_.is_member(request.group(), request.address())) {
+      co_return make_error(ErrorCode::kInvalidArgument, "{} is not a member of group {}",
+                           request.address(), request.group());
+    }
+    co_return co_await transport_.load_host_report(request.address(), request.group());
+  }
+
   // The first replica of a group on a disk has an id that follows from that of group 0. A copy of
   // the disk from before the group existed then answers as an old copy of that replica, and not as
   // a blank disk. Returns 0, for a random id, if group 0 is not open.

@@ -115,6 +115,7 @@ void HostedGroup::process_output() {
     start_checkpoint_transfers(*leadership, now);
     coalesce_acknowledgements(*leadership, now);
     leave_slow_node(*leadership, now);
+    monitor_silent_members(*leadership, now);
   }
   output_processed_.notify_all();
 }
@@ -224,6 +225,7 @@ void HostedGroup::update_leadership() {
   const uint64_t leader_term = is_leader() ? get_term() : 0;
   if (replica_.get_leadership() == nullptr) {
     transfers_.cancel_all();
+    silence_probes_.cancel_all();
     transfer_targets_.clear();
   }
   if (std::exchange(announced_leader_term_, leader_term) == leader_term) {

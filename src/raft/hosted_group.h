@@ -102,6 +102,7 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   proto::ReplicaReport make_report() const override;
   void declare_lost(const proto::LostReplicas& replicas) override;
   bool has_log_without_rollback() const override;
+  void record_silences(proto::SilenceReport report) override;
 
   // Returns whether the disk has the format version of `command`, and otherwise starts to raise it.
   bool prepare_to_store(std::string_view command);
@@ -135,6 +136,10 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   // Returns whether this replica may handle `message`, whose sender has reported `sender`.
   Task<bool> resolve_divergence(const Message& message, const proto::ReplicaReport& sender);
   Task<std::vector<proto::ReplicaReport>> load_member_reports(proto::Configuration configuration);
+
+  void monitor_silent_members(Leadership& leadership, Instant now);
+  void inherit_silences(Leadership& leadership, Instant now);
+  Task<> probe_silent_member(proto::Member member, std::vector<std::string> forwarders);
 
   bool is_provisional_formation() const;
   bool admit_history(const Message& message);
@@ -214,6 +219,10 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   };
   std::map<std::string, PredecessorCheck> predecessor_checks_;  // By peer.
 
+  proto::SilenceReport silences_;  // The last report that this replica has sent or received.
+  Instant silence_report_time_ = Instant::min();
+  uint64_t silence_report_term_ = 0;  // The last term in which this replica has led.
+
   uint64_t started_write_count_ = 0;
   uint64_t durable_write_count_ = 0;
 
@@ -223,6 +232,7 @@ class HostedGroup final : public Group, private StoreClient, private TransportCl
   Callback timer_;
   Instant leader_deadline_ = Instant::max();  // Of `timer_`, if this replica leads.
   TaskScope transfers_;
+  TaskScope silence_probes_;
   TaskScope removal_checks_;
   TaskScope history_checks_;
   TaskScope predecessor_check_tasks_;

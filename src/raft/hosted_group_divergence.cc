@@ -64,7 +64,7 @@ bool HostedGroup::needs_divergence_check(const Message& message) {
 // The sender repeats a message that is dropped here.
 Task<> HostedGroup::check_divergence(Message message) {
   const Result<proto::ReplicaReport> sender =
-      co_await context_.transport.load_report(message.peer, id_);
+      co_await context_.transport.load_report(message.peer, id_, message.forwarder);
   // A damaged disk has no report, but takes part in elections.
   bool is_admitted = has_error(sender, ErrorCode::kNotFound);
   if (sender) {
@@ -149,7 +149,7 @@ Task<std::vector<proto::ReplicaReport>> HostedGroup::load_member_reports(
   for (const proto::Member& member : configuration.members()) {
     if (member.address() != context_.address && member.role() != proto::ROLE_LEARNER) {
       addresses.push_back(member.address());
-      calls.push_back(context_.transport.load_report(member.address(), id_, timeout));
+      calls.push_back(context_.transport.load_report(member.address(), id_, {}, timeout));
     }
   }
   const auto results = co_await wait_for_all(std::move(calls));

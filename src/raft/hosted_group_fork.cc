@@ -61,7 +61,7 @@ bool HostedGroup::needs_history_check(const Message& message) const {
 
 Task<> HostedGroup::check_history(Message message) {
   const Result<proto::ReplicaReport> other =
-      co_await context_.transport.load_report(message.peer, id_);
+      co_await context_.transport.load_report(message.peer, id_, message.forwarder);
   history_check_peers_.erase(message.peer);
   if (!other || !matches_report(message, *other) || is_installing()) {
     co_return;

@@ -50,6 +50,10 @@ class Leadership {
 
   void handle_response(const Message& message, Instant now);
 
+  // Replaces the time for which the member at `address` counts as silent, which leads to its
+  // vacancy.
+  void set_silence_duration(std::string_view address, Duration duration);
+
   // Records that the leader's own log is durable up to `index`.
   void set_durable_index(uint64_t index, Instant now);
 

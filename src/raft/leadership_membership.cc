@@ -173,6 +173,15 @@ void Leadership::adopt_configuration() {
   has_unconfirmed_removal_ = find_unconfirmed_removal(state_.log) != nullptr;
 }
 
+void Leadership::set_silence_duration(std::string_view address, Duration duration) {
+  for (FollowerProgress& follower : followers_) {
+    if (follower.member.address() == address && !follower.is_declared_lost) {
+      follower.silence_duration = duration;
+      follower.vacancy_round = 0;
+    }
+  }
+}
+
 // A replica that holds its own vacancy cannot be a candidate, so a recovery election ignores its
 // entries. The other voters must therefore hold every committed entry first.
 bool Leadership::may_vacate(const FollowerProgress& follower) const {

@@ -27,7 +27,10 @@ struct VoteResponse {
   uint16_t blocks_recovery = 0;  // A refusal that prevents a recovery election.
   uint16_t is_disk_damaged = 0;
   // The sender has entries, and none is newer than the candidate's last. Release 0.2.0 sends 0.
-  uint64_t is_log_covered = 0;
+  uint32_t is_log_covered = 0;
+  // In addition, its own log makes it a voter beside the candidate. Release 0.4.0 sends 0, and
+  // reads this as a part of `is_log_covered`.
+  uint32_t is_covered_voter = 0;
 };
 
 // Without entries, a heartbeat or a probe for the end of the follower's log.
@@ -98,6 +101,8 @@ struct Message {
   MessageBody body;
   std::vector<Entry> entries;
   LinkConditions link;  // Of an incoming message.
+  // If not empty, the member through which it has arrived, or through which it is also sent.
+  std::string forwarder;
 };
 
 // Identifies the leader that has sent `message`. A fork and its group may have the same terms.

@@ -25,4 +25,8 @@ inline constexpr rpc::Method<proto::LostReplicas, proto::Empty> kDeclareLost{404
 // Measures the round trips from the server to other nodes. See LinkMonitor.
 inline constexpr rpc::Method<proto::MeasureLinksRequest, proto::LinkMeasurement> kMeasureLinks{405};
 
+// Release 0.4.0 lacks these two.
+inline constexpr rpc::Method<proto::ForwardedVote, void> kForwardVote{406};
+inline constexpr rpc::Method<proto::SilenceReport, void> kReportSilence{407};
+
 }  // namespace caldera::raft

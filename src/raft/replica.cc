@@ -105,6 +105,7 @@ void Replica::receive_message(const Message& message, Instant now) {
   if (message.header.term < state_.hard_state.term()) {
     if (message.has_body<AppendRequest, VoteRequest>()) {
       deferred_messages_.push_back(state_.make_message(message.peer, StaleTerm()));
+      deferred_messages_.back().forwarder = message.forwarder;
     }
     return;
   }

@@ -77,6 +77,7 @@ void Replica::start_round(Phase phase, Instant now, uint64_t term_increment) {
   if (!election_) {
     election_.emplace();
   }
+  election_->record_silent_members(state_.address);
   election_->start_round(*configuration, list_recovery_members(state_.log));
 
   const Message message = state_.make_message(
@@ -86,7 +87,9 @@ void Replica::start_round(Phase phase, Instant now, uint64_t term_increment) {
                                   .is_pre_vote = phase == Phase::kPreVote});
   for (const std::string& address : election_->list_addresses()) {
     if (address != state_.address) {
-      deferred_messages_.emplace_back(message).peer = address;
+      Message& request = deferred_messages_.emplace_back(message);
+      request.peer = address;
+      request.forwarder = election_->select_forwarder(address);
     }
   }
   handle_vote_request(message, now);
@@ -124,6 +127,8 @@ void Replica::handle_vote_request(const Message& message, Instant now) {
   const bool lacks_committed_entry =
       candidate_rank <
       get_rank(std::max(state_.commit_index, state_.log.get_previous_configuration_index()));
+  const bool is_log_covered =
+      !state_.log.empty() && candidate_rank >= get_rank(state_.log.get_last_index());
   Message reply = state_.make_message(
       message.peer,
       VoteResponse{.candidate_nonce = candidate_nonce,
@@ -132,8 +137,11 @@ void Replica::handle_vote_request(const Message& message, Instant now) {
                    .blocks_recovery = is_outdated || lacks_committed_entry ||
                                       (!is_granted && find_voting_configuration() != nullptr),
                    .is_disk_damaged = state_.is_disk_damaged,
-                   .is_log_covered = !state_.log.empty() &&
-                                     candidate_rank >= get_rank(state_.log.get_last_index())});
+                   .is_log_covered = is_log_covered,
+                   .is_covered_voter =
+                       is_log_covered && find_voting_configuration() != nullptr &&
+                       has_replica(state_.log.get_configuration(), message.header.replica_id)});
+  reply.forwarder = message.forwarder;
   if (request.is_pre_vote && message.peer == state_.address) {
     handle_vote_response(reply, now);
   } else {
@@ -151,6 +159,7 @@ void Replica::handle_vote_response(const Message& message, Instant now) {
       election_->add_vote(message.peer, {.replica_id = message.header.replica_id,
                                          .boot_nonce = message.header.boot_nonce,
                                          .is_recovering = message.header.is_recovering != 0,
+                                         .is_forwarded = !message.forwarder.empty(),
                                          .response = response});
   if (outcome == Election::Outcome::kUndecided) {
     return;

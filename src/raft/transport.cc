@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/log.h"
+#include "raft/configuration.h"
 #include "raft/methods.h"
 #include "rpc/builtin_methods.h"
 #include "runtime/backoff.h"
@@ -49,6 +50,17 @@ void Transport::send_message(GroupId id, const Message& message) {
   Peer* peer = find_or_add_peer(message.peer);
   if (peer == nullptr) {
     return;
+  }
+  if (!message.forwarder.empty()) {
+    CALDERA_ASSERT(message.entries.empty());
+    proto::ForwardedVote vote;
+    vote.set_sender(address_);
+    vote.set_forwarder(message.forwarder);
+    vote.set_recipient(message.peer);
+    encode_message(id, message, *vote.mutable_message());
+    if (const Result<Address> forwarder = parse_address(message.forwarder)) {
+      rpc_.notify(*forwarder, kForwardVote, vote);
+    }
   }
   if (peer->batch.empty()) {
     peer->batch.append(sizeof(LinkHeader), '\0').append(address_);
@@ -108,6 +120,42 @@ Status Transport::deliver_batch(ByteSpan bytes, ByteSpan entry_bytes) {
   return {};
 }
 
+bool Transport::is_member(GroupId id, std::string_view address) const {
+  const auto client = clients_.find(id);
+  return client != clients_.end() &&
+         find_member(client->second->get_configuration(), address) != nullptr;
+}
+
+void Transport::handle_forwarded_vote(const proto::ForwardedVote& vote) {
+  Message message{.peer = vote.sender(), .forwarder = vote.forwarder()};
+  ByteSpan bytes = to_bytes(vote.message());
+  ByteSpan entry_bytes;
+  const Result<GroupId> group = decode_message(bytes, entry_bytes, message);
+  if (!group || !clients_.contains(*group) ||
+      !message.has_body<VoteRequest, VoteResponse, StaleTerm>()) {
+    return;
+  }
+  if (vote.recipient() == address_) {
+    clients_.at(*group)->receive_message(message);
+  } else if (const Result<Address> recipient = parse_address(vote.recipient());
+             recipient && vote.forwarder() == address_ && is_member(*group, vote.recipient())) {
+    rpc_.notify(*recipient, kForwardVote, vote);
+  }
+}
+
+void Transport::send_silence_report(const std::string& address,
+                                    const proto::SilenceReport& report) {
+  if (const Result<Address> parsed = parse_address(address)) {
+    rpc_.notify(*parsed, kReportSilence, report);
+  }
+}
+
+void Transport::handle_silence_report(proto::SilenceReport report) {
+  if (const auto client = clients_.find(report.group()); client != clients_.end()) {
+    client->second->record_silences(std::move(report));
+  }
+}
+
 // An election would otherwise start with a TLS handshake between each pair of followers.
 Task<> Transport::keep_members_connected() {
   for (size_t count = 1;; ++count) {
@@ -154,16 +202,29 @@ Task<Status> Transport::send_checkpoint_piece(std::string address, proto::Checkp
   co_return Status();
 }
 
-Task<Result<proto::ReplicaReport>> Transport::load_report(std::string address, GroupId id,
-                                                          Duration timeout) {
-  CO_ASSIGN_OR_RETURN(const Address parsed, parse_address(address));
+Task<Result<proto::HostReport>> Transport::load_host_report(std::string address, GroupId id,
+                                                            std::string forwarder,
+                                                            Duration timeout) {
+  CO_ASSIGN_OR_RETURN(const Address parsed, parse_address(forwarder.empty() ? address : forwarder));
   proto::HostReportRequest request;
   request.set_group(id);
-  CO_ASSIGN_OR_RETURN(const auto response, co_await rpc_.call(parsed, kGetHostReport, request, {},
-                                                              {.timeout = timeout}));
-  const auto& replicas = response.body.replicas();
+  request.set_address(forwarder.empty() ? "" : address);
+  CO_ASSIGN_OR_RETURN(
+      auto response, co_await rpc_.call(parsed, kGetHostReport, request, {}, {.timeout = timeout}));
+  if (!forwarder.empty() && response.body.address() != address) {
+    co_return make_error(ErrorCode::kUnsupported, "{} does not load the report of {}", forwarder,
+                         address);
+  }
+  co_return std::move(response.body);
+}
+
+Task<Result<proto::ReplicaReport>> Transport::load_report(std::string address, GroupId id,
+                                                          std::string forwarder, Duration timeout) {
+  CO_ASSIGN_OR_RETURN(const proto::HostReport host,
+                      co_await load_host_report(address, id, std::move(forwarder), timeout));
+  const auto& replicas = host.replicas();
   const auto replica = std::ranges::find(replicas, id, &proto::ReplicaReport::group);
-  if (replica == replicas.end() || !response.body.disk_damage().empty()) {
+  if (replica == replicas.end() || !host.disk_damage().empty()) {
     co_return make_error(ErrorCode::kNotFound, "{} has no intact replica of group {}", address, id);
   }
   co_return *replica;

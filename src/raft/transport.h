@@ -23,6 +23,7 @@ class TransportClient {
   virtual const proto::Configuration& get_configuration() const = 0;
   virtual proto::ReplicaReport make_report() const = 0;
   virtual void declare_lost(const proto::LostReplicas& replicas) = 0;
+  virtual void record_silences(proto::SilenceReport report) = 0;
   virtual void abandon_provisional_formation() = 0;
   // Whether the replica has entries, and no leader has reported a rollback of them.
   virtual bool has_log_without_rollback() const = 0;
@@ -39,14 +40,26 @@ class Transport {
   void attach_client(GroupId id, TransportClient& client) { clients_[id] = &client; }
   void detach_client(GroupId id) { clients_.erase(id); }
 
+  bool is_member(GroupId id, std::string_view address) const;
+
   // The message may be lost.
   void send_message(GroupId id, const Message& message);
   Task<Status> send_checkpoint_piece(std::string address, proto::CheckpointPiece piece);
+  void send_silence_report(const std::string& address, const proto::SilenceReport& report);
+
+  // Asks `forwarder` to load the report, unless that is empty. Fails with kNotFound if the node at
+  // `address` has answered, but has no intact replica.
   Task<Result<proto::ReplicaReport>> load_report(std::string address, GroupId id,
+                                                 std::string forwarder = {},
                                                  Duration timeout = kReportTimeout);
+  Task<Result<proto::HostReport>> load_host_report(std::string address, GroupId id,
+                                                   std::string forwarder = {},
+                                                   Duration timeout = kReportTimeout);
 
   // The handlers of the methods in methods.h. Messages for groups that are not open are dropped.
   void handle_batch(const rpc::IncomingMessage& batch);
+  void handle_forwarded_vote(const proto::ForwardedVote& vote);
+  void handle_silence_report(proto::SilenceReport report);
   Task<Result<proto::Empty>> handle_checkpoint_piece(proto::CheckpointPiece piece);
   static Task<Result<proto::Empty>> handle_watch();
 

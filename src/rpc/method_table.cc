@@ -97,6 +97,8 @@ constexpr auto kRules = std::to_array<MethodRule>({
     {403, "GetHostReport"},
     {404, "DeclareLost"},
     {405, "MeasureLinks"},
+    {406, "ForwardVote"},
+    {407, "ReportSilence"},
     {410, "ForwardRequest", kAnyRole},
     {411, "CheckReachability", kStorage},
 
@@ -165,6 +167,7 @@ constexpr auto kRules = std::to_array<MethodRule>({
     {723, "FormCluster"},
     {730, "GetKnownStorageNodes"},
     {731, "ProbeWitnesses"},
+    {739, "ProbeWitnessQuorum"},
 });
 
 constexpr auto kRulesById = [] {

@@ -27,6 +27,7 @@ constexpr uint64_t kMaxAwaitedRoundCount = 500ms / kPublishInterval;
 // Bounds the responses that wait, because their senders repeat the requests.
 constexpr Duration kPublicationTimeout = 8s;
 constexpr Duration kTransferInterval = 1s;
+constexpr Duration kConfirmationTransferDelay = 3s;
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kMaxSurveyInterval = 1s;
 // The thread sleeps until all replies that a commit needs have arrived, but at most this long.
@@ -356,6 +357,8 @@ Task<> HistoryGuard::wait_for_witnesses() {
   }
   std::set<NodeId> confirming_nodes;
   TaskScope queries;
+  TaskScope transfers;
+  transfers.spawn(transfer_unconfirmed_leadership());
   while (check_not_rolled_back()) {
     const std::vector<NodeId> witnesses = select_witnesses(group_.id, cluster_.get_storage_nodes());
     const bool has_witnesses = witnesses.size() > kMaxSilentWitnessCount;
@@ -595,6 +598,23 @@ Task<> HistoryGuard::transfer_leadership() {
       co_return;
     }
   }
+  co_await transfer_to_random_member(may_reach_witnesses);
+}
+
+// All other groups wait for this confirmation. Awaited witnesses imply that a quorum has answered.
+Task<> HistoryGuard::transfer_unconfirmed_leadership() {
+  co_await sleep_for(kConfirmationTransferDelay);
+  while (true) {
+    if (status_.awaited_witnesses().empty() &&
+        select_witnesses(group_.id, cluster_.get_storage_nodes()).size() > kMaxSilentWitnessCount) {
+      co_await transfer_to_random_member(can_confirm_history);
+    } else {
+      co_await sleep_for(kTransferInterval);
+    }
+  }
+}
+
+Task<> HistoryGuard::transfer_to_random_member(SuccessorProbe probe) {
   raft::GroupStatus status = group_.replica.get_status();
   std::erase_if(status.members, [&](const raft::MemberStatus& member) {
     return member.address == status.leader || member.is_learner || !member.is_reachable;
@@ -602,7 +622,7 @@ Task<> HistoryGuard::transfer_leadership() {
   if (!status.members.empty()) {
     const Address& successor =
         status.members[cluster_.get_runtime().random.draw_below(status.members.size())].address;
-    if (co_await may_reach_witnesses(cluster_, group_.id, successor)) {
+    if (co_await probe(cluster_, group_.id, successor)) {
       log_warning("leadership leaves a node that cannot reach its witnesses",
                   {{"group", group_.id}, {"successor", successor}});
       std::ignore = co_await group_.replica.transfer_leadership(successor);

@@ -160,6 +160,9 @@ class HistoryGuard {
   bool is_node_up(NodeId node) const;
   void update_publication_lag();
   Task<> transfer_leadership();
+  Task<> transfer_unconfirmed_leadership();
+  using SuccessorProbe = Task<bool> (*)(ClusterClient&, ShardId, Address);
+  Task<> transfer_to_random_member(SuccessorProbe probe);
   void advance_state(proto::HistoryStatus::State state);
 
   GuardedGroup group_;

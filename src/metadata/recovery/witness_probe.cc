@@ -14,6 +14,34 @@ Task<> count_reply(Task<Result<WitnessState>> query, size_t& reply_count) {
   }
 }
 
+Task<Result<proto::Empty>> wait_for_replies(ClusterClient& cluster, ShardId group,
+                                            std::vector<NodeId> witnesses, size_t required_count) {
+  const Instant deadline = get_time() + kProbeTimeout;
+  size_t reply_count = 0;
+  TaskScope queries;
+  for (const NodeId node : witnesses) {
+    queries.spawn(count_reply(load_witness_state(cluster, group, node), reply_count));
+  }
+  while (reply_count < required_count) {
+    if (queries.empty() || get_time() >= deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "{} of {} witnesses of group {} answer",
+                           reply_count, witnesses.size(), group);
+    }
+    co_await queries.wait_for_next(deadline);
+  }
+  co_return proto::Empty();
+}
+
+Task<Status> request_probe(ClusterClient& cluster,
+                           rpc::Method<proto::GetHistoryStatusRequest, proto::Empty> method,
+                           ShardId group, Address address) {
+  proto::GetHistoryStatusRequest request;
+  request.set_shard(group.value);
+  CO_RETURN_IF_ERROR(co_await cluster.get_rpc().call(address, method, request, {},
+                                                     {.timeout = 2 * kProbeTimeout}));
+  co_return Status();
+}
+
 }  // namespace
 
 Result<WitnessState> WitnessState::parse(const rpc::Received<proto::ClaimResponse>& response) {
@@ -38,28 +66,23 @@ Task<Result<proto::Empty>> probe_witnesses(ClusterClient& cluster, ShardId group
   const auto& nodes = cluster.get_storage_nodes();
   std::vector<NodeId> witnesses = select_witnesses(group, nodes);
   std::erase_if(witnesses, [&](NodeId node) { return !nodes.at(node).info.is_up(); });
-  const Instant deadline = get_time() + kProbeTimeout;
-  size_t reply_count = 0;
-  TaskScope queries;
-  for (const NodeId node : witnesses) {
-    queries.spawn(count_reply(load_witness_state(cluster, group, node), reply_count));
-  }
-  while (reply_count < std::min(witnesses.size(), kMinInformedWitnessCount)) {
-    if (queries.empty() || get_time() >= deadline) {
-      co_return make_error(ErrorCode::kUnavailable, "{} of {} witnesses of group {} answer",
-                           reply_count, witnesses.size(), group);
-    }
-    co_await queries.wait_for_next(deadline);
-  }
-  co_return proto::Empty();
+  return wait_for_replies(cluster, group, witnesses,
+                          std::min(witnesses.size(), kMinInformedWitnessCount));
+}
+
+Task<Result<proto::Empty>> probe_witness_quorum(ClusterClient& cluster, ShardId group) {
+  const std::vector<NodeId> witnesses = select_witnesses(group, cluster.get_storage_nodes());
+  return wait_for_replies(cluster, group, witnesses, get_witness_quorum_size(witnesses.size()));
+}
+
+Task<bool> can_confirm_history(ClusterClient& cluster, ShardId group, Address address) {
+  co_return (co_await request_probe(cluster, methods::kProbeWitnessQuorum, group, address))
+      .has_value();
 }
 
 Task<bool> may_reach_witnesses(ClusterClient& cluster, ShardId group, Address address) {
-  proto::GetHistoryStatusRequest request;
-  request.set_shard(group.value);
-  const auto response = co_await cluster.get_rpc().call(address, methods::kProbeWitnesses, request,
-                                                        {}, {.timeout = 2 * kProbeTimeout});
-  co_return response || has_error(response, ErrorCode::kUnsupported);
+  const Status status = co_await request_probe(cluster, methods::kProbeWitnesses, group, address);
+  co_return status || has_error(status, ErrorCode::kUnsupported);
 }
 
 }  // namespace caldera

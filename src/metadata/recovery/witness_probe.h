@@ -14,6 +14,8 @@ namespace methods {
 // Of one metadata node. kUnavailable: too few of the group's witnesses that count as up answer it.
 // Release 0.2.0 lacks it.
 inline constexpr rpc::Method<proto::GetHistoryStatusRequest, proto::Empty> kProbeWitnesses{731};
+// The same, if too few answer to confirm a history. Release 0.4.0 lacks it.
+inline constexpr rpc::Method<proto::GetHistoryStatusRequest, proto::Empty> kProbeWitnessQuorum{739};
 }  // namespace methods
 
 // What one storage node has stored of one group.
@@ -32,8 +34,12 @@ Task<Result<WitnessState>> load_witness_state(ClusterClient& cluster, ShardId gr
                                               uint64_t fence_position = 0,
                                               Duration timeout = rpc::kDefaultCallTimeout);
 
-// The handler of methods::kProbeWitnesses.
+// The handlers of methods::kProbeWitnesses and methods::kProbeWitnessQuorum.
 Task<Result<proto::Empty>> probe_witnesses(ClusterClient& cluster, ShardId group);
+Task<Result<proto::Empty>> probe_witness_quorum(ClusterClient& cluster, ShardId group);
+
+// Asks the metadata node at `address`. False for one that lacks the method.
+Task<bool> can_confirm_history(ClusterClient& cluster, ShardId group, Address address);
 
 // Asks the metadata node at `address`. True for one that lacks the method.
 Task<bool> may_reach_witnesses(ClusterClient& cluster, ShardId group, Address address);

@@ -68,3 +68,9 @@ simulation has the fault `old_metadata_disks_from_vacancy`.
 The members that were out could be healthy: [a leader with cut links vacated them](bugs/cut-leader-vacates-members.md).
 
 A leader of 0.3.0 uses its own rule. Copies from a vacancy that such a leader filled can still fork.
+
+No later release can prevent that fork by itself. Let A to D be the voters and E to G vacant. In one run, a power loss follows the copies of A to C, and
+E to G never return. In the other, D stops, a leader of 0.3.0 takes E to G back with A to C, and commits. Then all stop, and A to C start on the
+copies, beside D. The four running nodes have the same disks in both runs, and property 2 requires the first to elect a leader. Only evidence
+from elsewhere separates the runs, and the witnesses provide it: the fork serves nothing, and halts. When the three current disks return, they and
+E to G are a quorum, before which D [abandons the fork](bugs/returned-disks.md). That last step was reasoned, and not run with disks of 0.3.0.

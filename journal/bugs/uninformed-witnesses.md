@@ -43,6 +43,8 @@ Both turn a fault within the fault model into an outage, to detect one outside i
 built too (commit 5ad4cf87). Its model passed, but it is the second rule: five failed witnesses stopped a group's writes, and discards waited
 for seven. The run needs more than three old metadata disks and more than three failed storage hosts, so it is a limit of the manual's fault model.
 
+Since a discard also [waits for 4 witnesses](unwitnessed-commit.md), the run needs at least 12 hosts: with 11, any 4 overlap any 8.
+
 **Tests.** `RollbackWitnessesTest.NodesThatWereNotToldDoNotConfirmAHistory`,
 `RollbackWitnessesTest.FixedWitnessesThatWereDownDoNotConfirmAHistory` and `RollbackWitnessesTest.*ColdStart*`.
 `RollbackWitnessesTest.ARollbackIsDetectedOnlyOnceAWitnessOfTheLostWriteStarts` and, for a discard, `test_unwitnessed_rollback.py` show the limit.

@@ -34,21 +34,21 @@ constexpr std::array kInspectionMethods{methods::kFindGarbage.id, methods::kGetS
                                         methods::kListReferences.id, methods::kRenewSession.id,
                                         methods::kReportMissing.id};
 
-// If a rollback of all metadata disks undid one of these management changes unnoticed, a name would
-// refer to other data, or later requests could destroy data that the change preserves.
+// A rollback of all metadata disks must not undo one of these management changes unnoticed.
 constexpr std::array kDataChangeMethods{
-    methods::kCreateSnapshots.id, methods::kCreateSnapshotSet.id, methods::kProtectVolumes.id,
-    methods::kRenameVolumes.id,   methods::kResizeVolumes.id,     methods::kResolveSnapshots.id,
-    methods::kRollbackVolumes.id, methods::kWaitForWitnesses.id,  methods::kImportVolumes.id,
-    methods::kRenumberVolumes.id};
+    methods::kAttach.id,          methods::kCreateSnapshots.id,  methods::kCreateSnapshotSet.id,
+    methods::kFlattenVolumes.id,  methods::kHandOver.id,         methods::kImportVolumes.id,
+    methods::kProtectVolumes.id,  methods::kRenameVolumes.id,    methods::kRenumberVolumes.id,
+    methods::kResizeVolumes.id,   methods::kResolveSnapshots.id, methods::kRevokeClient.id,
+    methods::kRollbackVolumes.id, methods::kSetLabels.id,        methods::kSetVolumeLimits.id,
+    methods::kWaitForWitnesses.id};
 
-// The other management changes. They must succeed without storage nodes.
+// The other management changes. They must succeed without storage nodes, so that a request, an
+// import or an export that fails in an outage leaves nothing behind.
 constexpr std::array kOtherChangeMethods{
-    methods::kAttach.id,          methods::kCloseRequests.id,     methods::kCreateVolumes.id,
-    methods::kDeleteSnapshots.id, methods::kDeleteSnapshotSet.id, methods::kDeleteVolumes.id,
-    methods::kDetach.id,          methods::kFlattenVolumes.id,    methods::kMoveAttachments.id,
-    methods::kSetVolumeLimits.id, methods::kHandOver.id,          methods::kRevokeClient.id,
-    methods::kSetLabels.id};
+    methods::kCloseRequests.id,     methods::kCreateVolumes.id, methods::kDeleteSnapshots.id,
+    methods::kDeleteSnapshotSet.id, methods::kDeleteVolumes.id, methods::kDetach.id,
+    methods::kMoveAttachments.id};
 
 // Returns std::nullopt unless `method_id` is a management change.
 template <typename Request>

@@ -101,13 +101,6 @@ struct MapCommit : MapCommitHeader {
   CommitEntry get_entry(size_t index) const {
     return load_record<CommitEntry>(entries.subspan(index * sizeof(CommitEntry)));
   }
-
-  // Whether an entry references a segment or a chunk.
-  bool has_data() const {
-    return std::ranges::any_of(std::views::iota(uint64_t{0}, entry_count), [this](size_t index) {
-      return get_entry(index).kind != EntryKind::kZero;
-    });
-  }
 };
 
 // Reads a request in place.

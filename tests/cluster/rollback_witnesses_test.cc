@@ -3,6 +3,7 @@
 
 #include "cluster/grown_cluster_fixture.h"
 #include "cluster/metadata_loss_fixture.h"
+#include "management/attachments.h"
 #include "management/recovery/recovery.h"
 #include "management/schedules.h"
 #include "management/snapshots.h"
@@ -188,7 +189,8 @@ TEST_F(RollbackWitnessesTest, APowerLossAtTheAcknowledgementLeavesEvidenceOfASch
 
 TEST_F(RollbackWitnessesTest, ChangesOfDataWaitForFourWitnesses) {
   start_cluster();
-  const std::vector<std::string> names{"snapshot", "rollback", "resize", "rename", "protect"};
+  const std::vector<std::string> names{"snapshot", "rollback", "resize",
+                                       "rename",   "protect",  "attach"};
   ASSERT_TRUE(run(management::create_volumes(cluster->make_context(), names, kMiB)));
   ASSERT_TRUE(run(management::create_snapshots(cluster->make_context(), {{"rollback", "base"}})));
   const auto storage_nodes = cluster->get_nodes(NodeRole::kStorage);
@@ -203,6 +205,7 @@ TEST_F(RollbackWitnessesTest, ChangesOfDataWaitForFourWitnesses) {
       &start_change(management::roll_back_snapshot(context, {"rollback", "base"})),
       &start_change(management::resize_volume(context, "resize", 2 * kMiB)),
       &start_change(management::rename_volume(context, "rename", "renamed")),
+      &start_change(management::attach_volumes(context, {"attach"}, {})),
       &start_change(management::set_volumes_protected(context, {"protect"}, true))};
   run_for(10s);
   EXPECT_THAT(outcomes, testing::Each(testing::Pointee(std::nullopt)));
@@ -212,34 +215,34 @@ TEST_F(RollbackWitnessesTest, ChangesOfDataWaitForFourWitnesses) {
 }
 
 // An expected failure: see "What remains" in journal/bugs/unwitnessed-commit.md.
-TEST_F(RollbackWitnessesTest, ARollbackOfAllMetadataDisksUndoesADiscardWithoutAnyWitness) {
+TEST_F(RollbackWitnessesTest, ARollbackOfAllMetadataDisksUndoesACreationWithoutAnyWitness) {
   start_cluster();
-  nbd::Client& client = connect(volume_uri);
-  ASSERT_TRUE(write_block(client, 0, 'a'));
   for (simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
     node->process.crash();
   }
   run_for(10s);
   const Images old_images = save_images();
-  ASSERT_TRUE(wait_for_reply(start_request(client, nbd::Command::kWriteZeroes, 0, kBlockSize)));
-  restart_nodes(NodeRole::kGateway);
+  ASSERT_TRUE(run(management::create_volumes(cluster->make_context(), {"created"}, kMiB)));
   restart_nodes(NodeRole::kMetadata, old_images);
   restart_nodes(NodeRole::kStorage);
   run_for(30s);
-  EXPECT_EQ(read_block(connect(volume_uri), 0), std::string(kBlockSize, 'a'));
+  EXPECT_THAT(run(management::list_volumes(cluster->make_context())).value(), testing::SizeIs(1));
 }
 
-TEST_F(RollbackWitnessesTest, ADiscardNeedsOnlyTheRunningWitnesses) {
+TEST_F(RollbackWitnessesTest, ADiscardWaitsForFourWitnesses) {
   start_cluster();
   nbd::Client& client = connect(volume_uri);
   ASSERT_TRUE(write_block(client, 0, 'a'));
   const auto storage_nodes = cluster->get_nodes(NodeRole::kStorage);
-  for (const size_t running_count : {kMaxSilentWitnessCount, size_t{0}}) {
-    for (simulation::Node* node : storage_nodes | std::views::drop(running_count)) {
-      node->process.crash();
-    }
-    ASSERT_TRUE(wait_for_reply(start_request(client, nbd::Command::kWriteZeroes, 0, kBlockSize)));
+  for (simulation::Node* node : storage_nodes | std::views::drop(kMaxSilentWitnessCount)) {
+    node->process.crash();
   }
+  run_for(10s);
+  const Reply& reply = start_request(client, nbd::Command::kWriteZeroes, 0, kBlockSize);
+  run_for(30s);
+  EXPECT_FALSE(reply);
+  storage_nodes.back()->process.restart();
+  ASSERT_TRUE(wait_for_reply(reply));
   restart_last_shard_leader();
   restart_nodes(NodeRole::kGateway);
   EXPECT_EQ(read_block(connect(attach_volume(kVolume)), 0), make_block(0));
@@ -254,9 +257,10 @@ TEST_F(RollbackWitnessesTest, LeadershipStaysIfTheWitnessesHaveFailed) {
          cluster->get_nodes(NodeRole::kStorage) | std::views::drop(kMaxSilentWitnessCount)) {
       node->process.crash();
     }
-    ASSERT_TRUE(wait_for_reply(start_request(client, nbd::Command::kWriteZeroes, 0, kBlockSize)));
-    run_for(5s);
+    const Reply& reply = start_request(client, nbd::Command::kWriteZeroes, 0, kBlockSize);
+    run_for(10s);
     restart_nodes(NodeRole::kStorage);
+    ASSERT_TRUE(wait_for_reply(reply));
     run_for(20s + phase * 130ms);
   }
   EXPECT_EQ(get_counter("log.leadership_leaves_a_node_that_cannot_reach_its_witnesses"), 0);

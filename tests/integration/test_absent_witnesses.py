@@ -1,4 +1,4 @@
-"""C9 and C10: reads and discards of whole blocks must not need the witnesses of their shard."""
+"""C9 and C10: reads need no witness of their shard, and discards of whole blocks only four."""
 
 import pytest
 
@@ -50,10 +50,13 @@ def test_discard_succeeds_with_ten_hosts_behind_a_waiting_write(start_cluster, d
     assert outcome == "ok", f"the discard ended with {outcome}"
 
 
-def test_discard_succeeds_with_three_storage_hosts(start_cluster):
+def test_discard_waits_for_a_fourth_storage_host(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
     client = Client(cluster.create_attached_volume("vm", MIB))
     client.write(0, b"d" * BLOCK_SIZE)
     cluster.kill_nodes(*cluster.get_node_names("storage")[3:])
 
-    assert client.poll_reply(client.handle.aio_trim(BLOCK_SIZE, 0), 10), "the discard waits"
+    cookie = client.handle.aio_trim(BLOCK_SIZE, 0)
+    assert not client.poll_reply(cookie, 10), "the discard was acknowledged with three witnesses"
+    cluster.start_nodes(cluster.get_node_names("storage")[3])
+    client.wait_for_reply(cookie)

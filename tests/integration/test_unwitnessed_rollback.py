@@ -50,13 +50,15 @@ def test_snapshot_waits_for_witnesses_that_count_as_down(start_cluster):
 
 def test_rollback_is_reported_once_its_witnesses_start(start_cluster):
     """Until then it is undetectable: see journal/bugs/uninformed-witnesses.md."""
-    cluster = start_cluster(**SMALL_CLUSTER)
+    cluster = start_cluster(**SMALL_CLUSTER | {"storage_nodes": 12})
     metadata_names = cluster.get_node_names("metadata")
     storage_names = cluster.get_node_names("storage")
     uninformed_names, informed_names = storage_names[:8], storage_names[8:]
     uri = cluster.create_attached_volume("vm", MIB)
     client = Client(uri)
+    cluster.kill_nodes(informed_names[-1])  # Each uninformed node then stores a fragment.
     client.write(0, b"a" * BLOCK_SIZE)
+    cluster.start_nodes(informed_names[-1])
     cluster.kill_nodes(*uninformed_names)
     copy_disks(cluster, metadata_names)
     client.discard(0, BLOCK_SIZE)

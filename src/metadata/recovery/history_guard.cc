@@ -123,11 +123,9 @@ Task<Status> HistoryGuard::wait_until_witnessed(uint64_t position, WitnessRequir
                            /*accepts_commits=*/false);
 }
 
-Task<Status> HistoryGuard::wait_until_commits_witnessed(uint64_t position,
-                                                        WitnessRequirement requirement,
-                                                        Duration delay) {
+Task<Status> HistoryGuard::wait_until_commits_witnessed(uint64_t position, Duration delay) {
   if (!may_publish_commits()) {
-    co_return co_await wait_until_witnessed(position, requirement);
+    co_return co_await wait_until_witnessed(position, WitnessRequirement::kEnough);
   }
   const std::shared_ptr<Publication> publication = publication_;  // It may outlive this object.
   const Instant late_time = get_time() + delay;
@@ -141,7 +139,7 @@ Task<Status> HistoryGuard::wait_until_commits_witnessed(uint64_t position,
     }
     co_await publication->changed.wait_until(late_time);
   }
-  co_return co_await wait_for_position(publication, position, requirement,
+  co_return co_await wait_for_position(publication, position, WitnessRequirement::kEnough,
                                        /*accepts_commits=*/true);
 }
 

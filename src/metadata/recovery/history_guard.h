@@ -49,10 +49,7 @@ class HistoryGuard {
   Status check_not_rolled_back() const;
 
   // Whether too few witnesses have stored the positions of the last seconds.
-  bool is_publication_late(WitnessRequirement requirement) const {
-    return requirement == WitnessRequirement::kEnough ? is_publication_late_
-                                                      : status_.has_lagging_witnesses();
-  }
+  bool is_publication_late() const { return is_publication_late_; }
 
   // Halts the group. A read barrier must have shown that it lacks a commit that `gateway` has seen.
   void halt_for_lost_commit(const std::string& gateway);
@@ -76,8 +73,7 @@ class HistoryGuard {
 
   // The same for the commits up to `position`, which also succeeds when the witnesses cover them.
   // It publishes the position only if that is impossible, or has not happened after `delay`.
-  Task<Status> wait_until_commits_witnessed(uint64_t position, WitnessRequirement requirement,
-                                            Duration delay = {});
+  Task<Status> wait_until_commits_witnessed(uint64_t position, Duration delay = {});
 
   // The same for the current position, after a management command. A recovery waits for no witness.
   Task<Status> wait_until_change_witnessed(

@@ -181,9 +181,6 @@ Outcome commit_to_map(ShardState& state, MapState& map, const CommitView& reques
   appender.append_commit();
   map.last_commit_time = state.apply_time;
   map.commit_position = state.commit_position = state.history.get_position();
-  if (commit.has_data()) {
-    map.data_commit_position = map.commit_position;
-  }
   if (state.observer != nullptr) {
     state.observer->record_map_change(map.id);
   }

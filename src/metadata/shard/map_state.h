@@ -80,10 +80,8 @@ struct MapState {
   Version version;
   Version destaged_version;
   uint64_t edit_count = 0;
-  Instant last_commit_time;  // Its ShardState::apply_time. A checkpoint omits it.
-  // Of the last commit, and of the last one with data. A checkpoint omits both.
-  uint64_t commit_position = 0;
-  uint64_t data_commit_position = 0;
+  Instant last_commit_time;      // Its ShardState::apply_time. A checkpoint omits it.
+  uint64_t commit_position = 0;  // Of the last commit. A checkpoint omits it.
 
   // The number of snapshots and child maps that retain each version.
   absl::btree_map<Version, uint32_t> retained_versions;

@@ -59,13 +59,6 @@ Status check_attachment_gateway(const ShardState& state, proto::OpenAttachmentRe
                     request.attachment(), state.shard, attachment->gateway, gateway);
 }
 
-// A discard needs no storage host.
-WitnessRequirement get_witness_requirement(const CommitView& request) {
-  bool has_data = false;
-  request.visit_maps([&](const MapCommit& commit) { has_data = has_data || commit.has_data(); });
-  return has_data ? WitnessRequirement::kEnough : WitnessRequirement::kRunning;
-}
-
 // Whether `result` has the outcome APPLIED for each map.
 bool is_commit_applied(std::string_view result) {
   const Result<ByteSpan> body = get_result_body(result);
@@ -340,8 +333,7 @@ void Shard::propose_commit(const CommitView& commit, rpc::Responder responder) {
     responder.send_error(status.error());
     return;
   }
-  const WitnessRequirement requirement = get_witness_requirement(commit);
-  if (get_leader().value()->get_history_guard().is_publication_late(requirement)) {
+  if (get_leader().value()->get_history_guard().is_publication_late()) {
     responder.send_error(
         {ErrorCode::kOverloaded, "the witnesses of the shard lag: see 'caldera status'"});
     return;
@@ -356,10 +348,10 @@ void Shard::propose_commit(const CommitView& commit, rpc::Responder responder) {
           : "";
   const uint64_t index = replica_.get_group().start_proposal(
       old_entry.empty() ? to_string_view(commit.get_bytes()) : old_entry,
-      [this, requirement, start_time = get_cached_time(),
+      [this, start_time = get_cached_time(),
        responder = std::move(responder)](const Result<std::string>& result) mutable {
         if (result) {
-          tasks_.spawn(answer_commit(*result, requirement, start_time, std::move(responder)));
+          tasks_.spawn(answer_commit(*result, start_time, std::move(responder)));
         } else {
           responder.send_error(result.error());
         }
@@ -371,8 +363,7 @@ void Shard::propose_commit(const CommitView& commit, rpc::Responder responder) {
 
 // A replay after a rollback could apply a commit that has been refused here, so a refusal waits for
 // its position.
-Task<> Shard::answer_commit(std::string result, WitnessRequirement requirement, Instant start_time,
-                            rpc::Responder responder) {
+Task<> Shard::answer_commit(std::string result, Instant start_time, rpc::Responder responder) {
   if (get_leader_term() == 0) {
     responder.send_error(make_leader_change_error(get_state().shard).error());
     co_return;
@@ -383,8 +374,8 @@ Task<> Shard::answer_commit(std::string result, WitnessRequirement requirement, 
   const Duration delay = std::clamp(kLateWitnessFactor * (apply_time - start_time),
                                     kMinWitnessDelay, kMaxWitnessDelay);
   Task<Status> wait = is_commit_applied(result)
-                          ? guard.wait_until_commits_witnessed(position, requirement, delay)
-                          : guard.wait_until_witnessed(position, requirement);
+                          ? guard.wait_until_commits_witnessed(position, delay)
+                          : guard.wait_until_witnessed(position, WitnessRequirement::kEnough);
   const Status status = co_await wait;
   kWitnessStage.add(get_cached_time() - apply_time);
   const Result<ByteSpan> body = status ? get_result_body(result) : std::unexpected(status.error());
@@ -403,20 +394,15 @@ bool Shard::is_change_witnessed(uint64_t position) {
 }
 
 Task<Status> Shard::wait_until_map_witnessed(MapId map) {
-  for (const WitnessRequirement requirement :
-       {WitnessRequirement::kEnough, WitnessRequirement::kRunning}) {
-    if (get_leader_term() == 0) {
-      co_return make_leader_change_error(get_state().shard);
-    }
-    if (const MapState* const state = get_state().maps.find(map)) {
-      const uint64_t position = requirement == WitnessRequirement::kEnough
-                                    ? state->data_commit_position
-                                    : state->commit_position;
-      CO_RETURN_IF_ERROR(co_await leader_->get_history_guard().wait_until_commits_witnessed(
-          get_state().history.get_unwitnessed_position(position), requirement));
-    }
+  if (get_leader_term() == 0) {
+    co_return make_leader_change_error(get_state().shard);
   }
-  co_return Status();
+  const MapState* const state = get_state().maps.find(map);
+  if (state == nullptr) {
+    co_return Status();
+  }
+  co_return co_await leader_->get_history_guard().wait_until_commits_witnessed(
+      get_state().history.get_unwitnessed_position(state->commit_position));
 }
 
 Task<Result<proto::BatchResponse>> Shard::prepare_snapshots(

@@ -109,8 +109,7 @@ class Shard final : public ShardView {
 
   Task<> commit_after_delay(Buffer request, rpc::Responder responder);
   void propose_commit(const CommitView& commit, rpc::Responder responder);
-  Task<> answer_commit(std::string result, WitnessRequirement requirement, Instant start_time,
-                       rpc::Responder responder);
+  Task<> answer_commit(std::string result, Instant start_time, rpc::Responder responder);
 
   // Waits for the witnesses of the commits to `map`. Its errors leave the outcome unknown.
   Task<Status> wait_until_map_witnessed(MapId map);

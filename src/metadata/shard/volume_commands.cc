@@ -284,7 +284,6 @@ Result<proto::Empty> resize_ranges(ShardState& state,
   map.epoch = parent.epoch;
   map.last_commit_time = parent.last_commit_time;
   map.commit_position = parent.commit_position;
-  map.data_commit_position = parent.data_commit_position;
   // Ranges never widen, so a chain has few such links. Users see only clones and rollbacks.
   map.chain_depth = parent.chain_depth;
   return proto::Empty();

@@ -30,7 +30,6 @@ TEST_P(ShardCommitTest, ANarrowingKeepsTheTimeAndPositionOfTheLastCommit) {
   ASSERT_NE(child.id, parent.id);
   EXPECT_EQ(child.last_commit_time, parent.last_commit_time);
   EXPECT_EQ(child.commit_position, parent.commit_position);
-  EXPECT_EQ(child.data_commit_position, parent.data_commit_position);
 }
 
 TEST_P(ShardCommitTest, AppendsEntriesAndReferencesTheirObjects) {

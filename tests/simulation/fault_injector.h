@@ -157,8 +157,8 @@ class FaultInjector {
   void schedule_disk_rollback(Node& node, Duration delay, Duration downtime);
   bool damage_sector(Node& node, uint64_t offset);
   bool mount_old_metadata_copies(const NodeList& nodes);
-  bool mount_metadata_substitutes(const ImageList& images);
-  void return_metadata_disk(Node& node, const MonitoredDisk::Image& image);
+  bool mount_metadata_substitutes(const ImageList& images, bool loses_majority = false);
+  void return_metadata_disk(Node& node, const MonitoredDisk::Image& image, bool is_lost);
   bool mount_substitute(Node& node, const MonitoredDisk::Image& image);
   void schedule_disk_return(Node& node);
   void return_disk(Node& node);

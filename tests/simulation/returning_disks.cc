@@ -67,7 +67,11 @@ bool FaultInjector::mount_old_metadata_copies(const NodeList& nodes) {
     return false;
   }
   wait_for_disk_write();
-  const bool is_injected = mount_metadata_substitutes(images);
+  // A fork ends by itself if a quorum of current disks returns. Otherwise it needs a forced quorum.
+  const bool loses_majority = options_.permits_metadata_disasters && nodes.size() == 3 &&
+                              cluster_.get_nodes(NodeRole::kMetadata).size() == 3 &&
+                              !budget_.has_damaged_metadata() && random_.draw_bool(0.3);
+  const bool is_injected = mount_metadata_substitutes(images, loses_majority);
   cut_power(draw_nodes(NodeRole::kStorage, draw_one_of(random_, {0, 100})));
   return is_injected;
 }
@@ -79,7 +83,7 @@ bool FaultInjector::mount_old_metadata_majority() {
 }
 
 // All disks leave and return at one instant, so that no group commits in between.
-bool FaultInjector::mount_metadata_substitutes(const ImageList& images) {
+bool FaultInjector::mount_metadata_substitutes(const ImageList& images, bool loses_majority) {
   const auto keys = std::views::keys(images);
   const NodeList nodes(keys.begin(), keys.end());
   const bool is_disaster =
@@ -95,8 +99,9 @@ bool FaultInjector::mount_metadata_substitutes(const ImageList& images) {
   for (const auto& [node, substitute] : images) {
     node->has_substitute_disk = true;
     node->was_metadata_disk_substituted = true;
-    const auto end = [this, node, image = node->swap_disk(substitute)] {
-      return_metadata_disk(*node, image);
+    const bool is_lost = loses_majority && node != nodes.back();
+    const auto end = [this, node, is_lost, image = node->swap_disk(substitute)] {
+      return_metadata_disk(*node, image, is_lost);
     };
     control_process(*node, duration, [] {}, end);
   }
@@ -104,9 +109,11 @@ bool FaultInjector::mount_metadata_substitutes(const ImageList& images) {
 }
 
 // A node whose own disk has been lost restarts on the substitute, with the history of that.
-void FaultInjector::return_metadata_disk(Node& node, const MonitoredDisk::Image& image) {
+void FaultInjector::return_metadata_disk(Node& node, const MonitoredDisk::Image& image,
+                                         bool is_lost) {
   node.has_substitute_disk = false;
-  if (options_.permits_metadata_disasters && random_.draw_bool(0.2) && may_damage(node, {})) {
+  if (is_lost ||
+      (options_.permits_metadata_disasters && random_.draw_bool(0.2) && may_damage(node, {}))) {
     record_damage(node);
     node.process.restart();
     monitor_recovery(node);

@@ -23,6 +23,7 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - In the same run, about 900 sessions of workers were closed as silent, which cancelled their jobs. The cause was not analyzed.
 - A forced attach between the two requests of `volume unmap`, or of the OpenStack driver's detach, can make it revoke the new attachment's client of the same number.
 - A dead guest's `ACQUIRE` in transit can take a free lock before its `RELEASE`, and fence a second, live destination.
+- A resent `RELEASE` of a fenced guest, or that of a reader which has closed earlier, can cancel a handover's reservation for its client.
 - If a gateway has stopped reading a direct owner's connection, a TCP timeout may count as a close, which lets a new attach take over.
 - A node without a replica of a forked group keeps the rollback mark until its own group has a leader, or it restarts.
 - In seed 224 at 04a1358b, repair kept selecting a node that the only running worker could not reach.

@@ -118,7 +118,6 @@ Task<Result<Buffer>> ReconnectingClient::call(Command command, uint64_t offset, 
       may_be_applied = is_modification(command);
       continue;
     }
-    is_fenced_ |= is_modification(command) && has_error(*result, ErrorCode::kPermissionDenied);
     if (!wait_for_space || !has_error(*result, ErrorCode::kNoSpace)) {
       co_return may_be_applied ? to_retry_result(*std::move(result)) : *std::move(result);
     }
@@ -189,13 +188,14 @@ Task<Status> ReconnectingClient::register_instance(Client& client) const {
   co_return has_error(reply, ErrorCode::kUnavailable) ? std::unexpected(reply.error()) : Status();
 }
 
-Task<Status> ReconnectingClient::acquire_ownership() {
-  Result<Buffer> reply = co_await call(Command::kAcquireOwnership, 0, 0);
+Task<Status> ReconnectingClient::acquire_ownership(bool has_been_fenced) {
+  Result<Buffer> reply = co_await call(Command::kAcquireOwnership, has_been_fenced ? 1 : 0, 0);
   if (has_error(reply, ErrorCode::kInvalidArgument)) {
-    reply = Buffer();
+    reply = has_been_fenced ? make_error(ErrorCode::kPermissionDenied, "the guest is fenced")
+                            : Result<Buffer>();
   }
-  is_fenced_ = has_error(reply, ErrorCode::kPermissionDenied);
   CO_RETURN_IF_ERROR(std::move(reply));
+  is_fenced_ = false;
   co_return Status();
 }
 
@@ -222,14 +222,16 @@ Task<std::optional<Result<Buffer>>> ReconnectingClient::attempt_call(Command com
   while (!connection_.client) {
     CO_RETURN_IF_ERROR(co_await ensure_connection());
   }
-  if ((is_modification(command) || command == Command::kAcquireOwnership) && guest_.has_closed &&
-      guest_.has_closed()) {
+  const bool needs_ownership = is_modification(command) || command == Command::kAcquireOwnership;
+  if (needs_ownership && guest_.has_closed && guest_.has_closed()) {
     co_return make_error(ErrorCode::kIo, "the guest has closed its connection");
   }
   request_sent_.notify_all();
   const std::shared_ptr<Client> connection = connection_.client;
   Result<Buffer> result =
       co_await connection->call(command, offset, length, std::move(data), cookie, is_continuation);
+  // A refused handshake is no fence, because it may come from another cluster.
+  is_fenced_ |= needs_ownership && has_error(result, ErrorCode::kPermissionDenied);
   if (!has_error(result, ErrorCode::kUnavailable)) {
     co_return result;
   }

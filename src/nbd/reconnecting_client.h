@@ -62,7 +62,7 @@ class ReconnectingClient {
   uint64_t get_size() const { return descriptor_.size; }
   bool has_flag(uint16_t flag) const { return (descriptor_.flags & flag) != 0; }
 
-  // As of the last connection, acquisition or refused modification.
+  // As of the last connection, acquisition or modification that a gateway has answered.
   bool is_fenced() const { return is_fenced_; }
 
   // As of the last connection. A gateway of release 0.3.0 takes all guests of a URI for one.
@@ -87,7 +87,8 @@ class ReconnectingClient {
                             std::optional<uint64_t> cookie = {}, bool is_continuation = false);
 
   // Waits until the guest's instance owns the disk. Fails with kPermissionDenied if it is fenced.
-  Task<Status> acquire_ownership();
+  // With `has_been_fenced`, it also fails unless the cluster stores fences, and so has removed it.
+  Task<Status> acquire_ownership(bool has_been_fenced = false);
 
   // Succeeds once the instance is durably neither the owner nor a waiter.
   Task<Status> release_ownership();

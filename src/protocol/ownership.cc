@@ -1,6 +1,7 @@
 #include "protocol/ownership.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/assert.h"
 #include "protocol/shard.pb.h"
@@ -42,7 +43,7 @@ Ownership::Verdict Ownership::record_write(ClientInstance writer, bool is_rival_
   }
   if (is_contested || (owner && owner != writer)) {
     if (std::ranges::count(waiters, writer) == 0) {
-      if (idle_guests.erase(writer) == 0 && is_full()) {
+      if (!has_record(writer) && is_full()) {
         return Verdict::kRefused;
       }
       waiters.push_back(writer);
@@ -55,8 +56,9 @@ Ownership::Verdict Ownership::record_write(ClientInstance writer, bool is_rival_
   set_owner(writer);
   if (has_data) {
     // Their writes were issued before this one, and would replace it.
-    fenced.insert(waiters.begin(), waiters.end());
-    waiters.clear();
+    for (const ClientInstance waiter : std::exchange(waiters, {})) {
+      fence_instance(waiter);
+    }
   }
   return Verdict::kAccepted;
 }
@@ -64,12 +66,13 @@ Ownership::Verdict Ownership::record_write(ClientInstance writer, bool is_rival_
 void Ownership::register_guest(ClientInstance guest) {
   CALDERA_ASSERT(is_guest(guest));
   if (!has_record(guest) && !is_full()) {
-    idle_guests.insert(guest);
+    registered_guests.push_back(guest);
   }
 }
 
 bool Ownership::has_record(ClientInstance instance) const {
-  return owner == instance || idle_guests.contains(instance) || fenced.contains(instance) ||
+  return owner == instance || fenced.contains(instance) ||
+         std::ranges::count(registered_guests, instance) != 0 ||
          std::ranges::count(waiters, instance) != 0;
 }
 
@@ -80,7 +83,7 @@ void Ownership::release_instance(ClientInstance instance) {
     set_owner(std::nullopt);
   }
   std::erase(waiters, instance);
-  idle_guests.erase(instance);
+  std::erase(registered_guests, instance);
   if (!instance.is_direct()) {
     fenced.erase(instance);
   }
@@ -100,30 +103,32 @@ void Ownership::select_successor(bool had_owner) {
 
 Status Ownership::hand_over(ClientId client) {
   std::vector<ClientInstance> targets = list_candidates();
-  std::erase_if(targets, [client](ClientInstance instance) { return instance.client != client; });
+  std::erase_if(targets, [&](ClientInstance instance) {
+    return instance.client != client || is_idle_predecessor(instance);
+  });
   if (targets.size() > 1) {
     return make_error(ErrorCode::kConflict,
                       "client {} has {} guests that could become the owner: stop all but one",
                       client, targets.size());
   }
-  if (targets.empty() && owner && owner->client == client) {
-    owner_host.clear();
-    return {};
-  }
   Ownership next = *this;
-  next.fence_owner();
-  if (is_owner_inherited) {
-    next.fenced.insert({owner.value().client, kInheritedGuestId});
+  if (targets.empty() && owner && owner->client == client) {
+    next.owner_host.clear();
+  } else {
+    next.fence_owner();
+    if (is_owner_inherited) {
+      next.fenced.insert({owner.value().client, kInheritedGuestId});
+    }
+    const ClientInstance target = targets.empty() ? ClientInstance{client} : targets.front();
+    next.set_owner(target);
+    next.is_owner_designated = targets.empty();
+    next.fenced.erase(target);  // Only instance 0 can be there.
   }
-  next.set_owner(targets.empty() ? ClientInstance{client} : targets.front());
-  next.is_owner_designated = targets.empty();
-  next.fenced.erase(*next.owner);  // Only instance 0 can be there.
   // Each of them may be the copy that the new owner replaces.
   for (const ClientInstance instance : next.list_candidates()) {
-    next.fenced.insert(instance);
+    next.fence_instance(instance);
   }
   next.waiters.clear();
-  next.idle_guests.clear();
   if (next.count_records() > kMaxRecordCount) {
     return make_record_limit_error();
   }
@@ -153,24 +158,41 @@ void Ownership::remove_client(ClientId client) {
     set_owner(std::nullopt);
   }
   std::erase_if(waiters, has_client);
-  std::erase_if(idle_guests, has_client);
+  std::erase_if(registered_guests, has_client);
   std::erase_if(fenced, has_client);
 }
 
 bool Ownership::is_valid() const {
   std::set<ClientInstance> instances = fenced;
-  instances.insert(waiters.begin(), waiters.end());
-  instances.insert(idle_guests.begin(), idle_guests.end());
+  const std::vector<ClientInstance> candidates = list_candidates();
+  instances.insert(candidates.begin(), candidates.end());
   return instances.size() == count_records() && !(owner && is_contested) &&
-         std::ranges::all_of(idle_guests, is_guest) && instances.size() <= kMaxRecordCount &&
-         !(owner && instances.contains(*owner)) &&
+         std::ranges::all_of(registered_guests, is_guest) &&
+         std::set(registered_guests.begin(), registered_guests.end()).size() ==
+             registered_guests.size() &&
+         instances.size() <= kMaxRecordCount && !(owner && instances.contains(*owner)) &&
          ((owner && owner->is_direct()) || (!is_owner_designated && !min_takeover_client));
 }
 
 std::vector<ClientInstance> Ownership::list_candidates() const {
   std::vector<ClientInstance> candidates = waiters;
-  candidates.insert(candidates.end(), idle_guests.begin(), idle_guests.end());
+  const std::set<ClientInstance> waiter_set(waiters.begin(), waiters.end());
+  for (const ClientInstance guest : registered_guests) {
+    if (owner != guest && !waiter_set.contains(guest)) {
+      candidates.push_back(guest);
+    }
+  }
   return candidates;
+}
+
+// Such a guest is the source of a migration to the owner, and never wrote this volume.
+bool Ownership::is_idle_predecessor(ClientInstance guest) const {
+  if (!owner || owner->client != guest.client || std::ranges::count(waiters, guest) != 0) {
+    return false;
+  }
+  const auto owner_entry = std::ranges::find(registered_guests, *owner);
+  return owner_entry != registered_guests.end() &&
+         std::ranges::find(registered_guests, guest) < owner_entry;
 }
 
 bool Ownership::may_take_over(ClientInstance writer) const {
@@ -181,9 +203,14 @@ bool Ownership::may_take_over(ClientInstance writer) const {
          (min_takeover_client && writer.client >= *min_takeover_client);
 }
 
+void Ownership::fence_instance(ClientInstance instance) {
+  fenced.insert(instance);
+  std::erase(registered_guests, instance);
+}
+
 void Ownership::fence_owner() {
   if (owner && !is_owner_designated) {
-    fenced.insert(*owner);
+    fence_instance(*owner);
   }
 }
 
@@ -194,7 +221,6 @@ void Ownership::set_owner(std::optional<ClientInstance> instance) {
   owner_host.clear();
   if (instance) {
     std::erase(waiters, *instance);
-    idle_guests.erase(*instance);
   }
 }
 
@@ -215,7 +241,7 @@ proto::Ownership to_proto(const Ownership& ownership) {
   for (const ClientInstance instance : ownership.fenced) {
     encode_instance(instance, *message.add_fenced());
   }
-  for (const ClientInstance instance : ownership.idle_guests) {
+  for (const ClientInstance instance : ownership.registered_guests) {
     encode_instance(instance, *message.add_idle_guests());
   }
   message.set_is_contested(ownership.is_contested);
@@ -242,7 +268,7 @@ Ownership from_proto(const proto::Ownership& message) {
     ownership.fenced.insert(decode_instance(instance));
   }
   for (const proto::Ownership::Instance& instance : message.idle_guests()) {
-    ownership.idle_guests.insert(decode_instance(instance));
+    ownership.registered_guests.push_back(decode_instance(instance));
   }
   return ownership;
 }

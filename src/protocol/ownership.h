@@ -25,8 +25,8 @@ struct ClientInstance {
 };
 
 struct Ownership {
-  // Of `waiters`, `idle_guests` and `fenced` together. No record is evicted, so a transition fails
-  // at the limit.
+  // Of the waiters, idle guests and fenced instances together. No record is evicted, so a
+  // transition fails at the limit.
   static constexpr size_t kMaxRecordCount = 2048;
   // In `fenced`, the inherited guest of a client. Unlike its instance 0, no handover removes it.
   static constexpr uint64_t kInheritedGuestId = UINT64_MAX;
@@ -40,7 +40,7 @@ struct Ownership {
   // over if `is_rival_connected`: the owner, or a direct waiter of a contested lock.
   Verdict record_write(ClientInstance writer, bool is_rival_connected, bool has_data = true);
 
-  // Adds `guest` to `idle_guests`, unless it has a record or the limit is reached.
+  // Adds `guest` to `registered_guests`, unless it has a record or the limit is reached.
   void register_guest(ClientInstance guest);
   bool has_record(ClientInstance instance) const;
 
@@ -56,8 +56,9 @@ struct Ownership {
   // a former owner, so the only one becomes the owner, and several make the lock contested.
   void select_successor(bool had_owner);
 
-  // Makes the only open guest of `client` the owner, or designates `client` if it has none, and
-  // fences all others. A fenced guest stays fenced. Fails with kConflict if there are several.
+  // Makes the only candidate of `client` the owner, and fences all others. Without one, `client`
+  // stays the owner or is designated. Fails with kConflict if there are several. A fenced guest is
+  // no candidate, and neither is an idle one that has registered before an owner of its client.
   Status hand_over(ClientId client);
   Status hand_over_without_registry(ClientId client);  // The rule of format version 4.
   void remove_client(ClientId client);
@@ -76,17 +77,21 @@ struct Ownership {
   std::optional<ClientId> min_takeover_client;
   std::vector<ClientInstance> waiters;  // In the order of their first writes.
   std::set<ClientInstance> fenced;
-  std::set<ClientInstance> idle_guests;  // They have opened the volume, and have sent no write.
+  // The open guests that are not fenced, in the order of their registration. One that is neither
+  // the owner nor a waiter is idle.
+  std::vector<ClientInstance> registered_guests;
   bool is_contested = false;  // There is no owner, and writes wait until only one guest is open.
   // The IP address of a direct owner's last write, unless a proxy may have hidden it. Another host
   // with the same URI waits.
   std::string owner_host;
 
  private:
-  size_t count_records() const { return waiters.size() + idle_guests.size() + fenced.size(); }
+  size_t count_records() const { return list_candidates().size() + fenced.size(); }
   bool is_full() const { return count_records() >= kMaxRecordCount; }
   std::vector<ClientInstance> list_candidates() const;  // The waiters and the idle guests.
   bool may_take_over(ClientInstance writer) const;
+  bool is_idle_predecessor(ClientInstance guest) const;
+  void fence_instance(ClientInstance instance);
   void fence_owner();
   void set_owner(std::optional<ClientInstance> instance);
 };

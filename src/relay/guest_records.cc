@@ -14,7 +14,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GuestRecord, instance_id, process, export_nam
                                    uses_default_export, has_requested_ownership, has_been_fenced,
                                    is_displaced, has_exited, is_closed, is_connected,
                                    connection_count, lost_connection_count, size_bytes,
-                                   has_acquired_ownership, is_waiting)
+                                   has_acquired_ownership, is_waiting, is_fence_reversible)
 // NOLINTEND(misc-use-internal-linkage)
 
 namespace {
@@ -45,6 +45,8 @@ bool is_of_earlier_boot(const nlohmann::json& document) {
 
 void decode_guests(const nlohmann::json& document, GuestRecords& guests) {
   for (nlohmann::json entry : document.at("guests")) {
+    entry.emplace("is_fence_reversible", entry.value("has_been_fenced", false) &&
+                                             !entry.contains("has_acquired_ownership"));
     entry.emplace("has_acquired_ownership", entry.at("has_requested_ownership"));
     entry.emplace("is_waiting", false);
     guests.push_back(entry.get<GuestRecord>());

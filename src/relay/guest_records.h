@@ -19,7 +19,7 @@ struct GuestRecord {
   std::string export_name;               // The local name that always selects its URI.
   bool uses_default_export = false;      // It connects with an empty export name, as libvirt does.
   bool has_requested_ownership = false;  // Or has been registered, so it needs a release.
-  bool has_been_fenced = false;          // It stays fenced, whatever a gateway answers later.
+  bool has_been_fenced = false;          // Permanent, unless `is_fence_reversible` is set.
   bool is_displaced = false;             // By a relay of release 0.3.0, unknown to the gateway.
   bool has_exited = false;
   bool is_closed = false;     // Only its release remains, so `instance_id` must not write again.
@@ -30,10 +30,14 @@ struct GuestRecord {
   // A file of release 0.4.0 lacks these.
   bool has_acquired_ownership = false;
   bool is_waiting = false;  // It has sent a write, and has not acquired the ownership.
+  // A relay of release 0.4.0 has set `has_been_fenced`, and kept it if a handover removed the
+  // fence.
+  bool is_fence_reversible = false;
 
   // The file lacks these.
   uint32_t device_count = 0;  // The connections and the handshakes.
   bool is_stored = false;
+  bool was_disconnected_by_relay = false;  // So a close by the guest may not be its last one.
 };
 
 using GuestRecords = std::list<GuestRecord>;

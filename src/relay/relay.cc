@@ -45,6 +45,12 @@ Task<Status> serve_device(Stream& stream, nbd::BlockDevice& device, ConnectionSe
   co_return co_await transmission.serve_requests();
 }
 
+bool can_withdraw_registration(const GuestRecord& guest) {
+  return !guest.is_closed && !guest.is_device() && guest.device_count == 0 &&
+         !guest.has_acquired_ownership && !guest.is_waiting && !guest.has_been_fenced &&
+         !guest.is_displaced;
+}
+
 }  // namespace
 
 // One connection of a guest. It has its own connection to the gateway.
@@ -63,6 +69,11 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
     if (is_transmitting_) {
       guest_->is_connected = --guest_->connection_count > 0;
       guest_->lost_connection_count += may_reconnect() ? 1 : 0;
+      guest_->was_disconnected_by_relay |= !has_disconnected_ && !is_closed_by_guest_;
+    }
+    if (guest_->lost_connection_count > 0 && !guest_->was_disconnected_by_relay &&
+        guest_->has_requested_ownership && can_withdraw_registration(*guest_)) {
+      relay_.releases_.spawn(relay_.withdraw_unless_fenced(*guest_));
     }
     relay_.update_guest(guest_);
   }
@@ -120,6 +131,7 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
     // The close ends the connection even if its DISC is behind writes that wait.
     has_disconnected_ =
         has_disconnected_ || (has_received_disconnect_ && has_received_disconnect_());
+    is_closed_by_guest_ = has_peer_closed();
     co_return status;
   }
 
@@ -306,7 +318,8 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
     }
     if (client_->is_fenced()) {
       is_owner_ = false;
-      if (!std::exchange(guest_->has_been_fenced, true)) {
+      const bool was_reversible = std::exchange(guest_->is_fence_reversible, false);
+      if (!std::exchange(guest_->has_been_fenced, true) || was_reversible) {
         co_await relay_.store_until_successful();
       }
     }
@@ -345,7 +358,8 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
   }
 
   Status check_may_write() const {
-    if (guest_->is_displaced || guest_->has_been_fenced) {
+    const bool may_be_unfenced = guest_->is_fence_reversible && client_->distinguishes_guests();
+    if (guest_->is_displaced || (guest_->has_been_fenced && !may_be_unfenced)) {
       return make_error(ErrorCode::kPermissionDenied, "the guest is fenced");
     }
     if (is_replaced()) {
@@ -426,9 +440,13 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
     for (bool is_decided = false; !is_decided;) {
       const bool is_decided_by_relay = !client_->distinguishes_guests();
       CO_RETURN_IF_ERROR(co_await wait_for_rivals());
-      CO_RETURN_IF_ERROR(co_await client_->acquire_ownership());
+      CO_RETURN_IF_ERROR(co_await client_->acquire_ownership(guest_->has_been_fenced));
       is_decided = client_->distinguishes_guests() ||
                    (is_decided_by_relay && guest_->has_acquired_ownership);
+    }
+    if (std::exchange(guest_->is_fence_reversible, false)) {
+      guest_->has_been_fenced = false;
+      relay_.update_guest(guest_);
     }
     record_acquisition();
     is_writer_ = true;
@@ -462,6 +480,7 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
   nbd::DeviceInfo info_;
   bool is_transmitting_ = false;
   bool has_disconnected_ = false;
+  bool is_closed_by_guest_ = false;
   bool follows_lost_connection_ = false;
   bool is_owner_ = false;
   bool is_replaced_ = false;
@@ -477,6 +496,7 @@ RelayServer::RelayServer(Network& network, RelayTargetFinder find_target, RelayS
     const auto guest = next++;
     guest->is_stored = true;
     guest->has_requested_ownership = true;  // A full file system may have lost that update.
+    guest->was_disconnected_by_relay = guest->is_connected;
     if (guest->is_closed) {
       releases_.spawn(release_guest(guest));
     }
@@ -507,6 +527,7 @@ Task<Status> RelayServer::resume_client(GuestConnection connection, ConnectionSe
   GuestDevice device(*this, guest);
   device.set_connection(connection);
   device.register_connection();
+  guest->was_disconnected_by_relay = guest->lost_connection_count > 0;
   Status status;
   do {
     status = co_await device.connect_to_gateway();
@@ -531,15 +552,25 @@ void RelayServer::record_exit(const ProcessId& process) {
 
 void RelayServer::withdraw_registration(uint64_t instance_id) {
   const auto guest = std::ranges::find(state_.guests, instance_id, &GuestRecord::instance_id);
-  if (guest == state_.guests.end() || guest->is_closed || guest->is_device() ||
-      guest->device_count > 0 || guest->has_acquired_ownership || guest->is_waiting ||
-      guest->has_been_fenced || guest->is_displaced) {
+  if (guest == state_.guests.end() || !can_withdraw_registration(*guest)) {
     return;
   }
   const auto released = state_.guests.insert(guest, *guest);
   guest->instance_id = state_.next_instance_id++;
+  guest->is_stored = false;
   released->has_exited = true;
   update_guest(released);
+}
+
+// A release would remove a fence that the guest has not seen, and a fenced guest delays no writer.
+Task<> RelayServer::withdraw_unless_fenced(GuestRecord guest) {
+  auto client = co_await connect_instance(guest);
+  while (has_error(client, ErrorCode::kUnavailable)) {
+    client = co_await connect_instance(guest);
+  }
+  if (client && !(*client)->is_fenced()) {
+    withdraw_registration(guest.instance_id);
+  }
 }
 
 void RelayServer::record_device_removal(uint64_t instance_id) {
@@ -642,11 +673,16 @@ Task<> RelayServer::release_guest(Guest guest) {
   }
 }
 
-Task<Status> RelayServer::send_release(const GuestRecord& guest) {
+Task<Result<std::unique_ptr<nbd::ReconnectingClient>>> RelayServer::connect_instance(
+    const GuestRecord& guest) {
   CO_ASSIGN_OR_RETURN(const RelayTarget target, find_target_(guest.export_name));
-  const auto client = co_await nbd::ReconnectingClient::connect(
+  co_return co_await nbd::ReconnectingClient::connect(
       network_, target.uri, target.start_tls, {.first_connection = kOpenTimeout},
       {.instance_id = guest.instance_id, .gateways = target.gateways});
+}
+
+Task<Status> RelayServer::send_release(const GuestRecord& guest) {
+  const auto client = co_await connect_instance(guest);
   if (client) {
     co_return co_await (*client)->release_ownership();
   }

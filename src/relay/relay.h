@@ -59,8 +59,8 @@ class RelayServer {
   Task<Status> resume_client(GuestConnection connection, ConnectionSettings settings);
 
   void record_exit(const ProcessId& process);
-  // For a guest whose exit cannot be detected. Unless it is connected or has sent a write, releases
-  // its instance and gives it a new one, so that it does not keep the lock from others for good.
+  // For a guest that may never reconnect. Unless it is connected or has sent a write, releases its
+  // instance and gives it a new one, so that it does not keep the lock from others.
   void withdraw_registration(uint64_t instance_id);
   void record_device_removal(uint64_t instance_id);
 
@@ -80,7 +80,10 @@ class RelayServer {
                                   bool uses_default_export);
   // Stores `guest`, and releases it if it can have no further connection.
   void update_guest(Guest guest);
+  // For a guest that has closed its connections itself, but may reconnect. `guest` is a copy.
+  Task<> withdraw_unless_fenced(GuestRecord guest);
   Task<> release_guest(Guest guest);
+  Task<Result<std::unique_ptr<nbd::ReconnectingClient>>> connect_instance(const GuestRecord& guest);
   Task<Status> send_release(const GuestRecord& guest);
   Task<> store_until_successful();
 

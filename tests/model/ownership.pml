@@ -18,6 +18,7 @@
 // on its newest connection and on an older one, also after the guest has exited. A transition of
 // the lock, with the commit of its write, is one atomic step of the shard. No step depends on a
 // time, and no counter bounds the writes, reconnections, restarts or handovers.
+// The cluster starts with format version 4, and its upgrade can be finalized at any step.
 // ownership_succession.pml adds idle guests, duplicates and guests that share a client.
 
 #define INSTANCE_COUNT 3
@@ -42,6 +43,7 @@ byte waiters;
 byte fenced;
 byte revoked;
 bool is_contested;
+bool has_registry;  // Format version 5 is active.
 
 // The connections with a request in transit or waiting, and subsets of them.
 byte requests;
@@ -186,7 +188,8 @@ inline evaluate_request(connection) {
 inline release_instance() {
   REMOVE(waiters, SELF);
   if
-  :: owner == SELF || is_contested ->  // Ownership::select_successor().
+  :: !has_registry -> owner = (owner == SELF -> NOBODY : owner)
+  :: has_registry && (owner == SELF || is_contested) ->  // Ownership::select_successor().
        owner = (waiters == BIT(0) -> 0 : (waiters == BIT(1) -> 1 : NOBODY));
        REMOVE(waiters, owner);
        is_contested = (waiters & GUESTS) != 0
@@ -267,21 +270,24 @@ end:
   // The gateway's copy of the lock is stale, and the owner's write needs no transition.
   :: d_step { HAS(deposed & requests & ~acquisitions, SELF) -> apply_write(NEWEST(SELF)) }
 #endif
-  // The operator hands the lock over to this instance. A fenced guest stays fenced.
+  // The operator hands the lock over to this instance. Only format version 4 unfences a guest, and
+  // keeps the other waiters.
   :: d_step {
-       HAS(running & ~revoked & ~(fenced & GUESTS), SELF) && owner != SELF ->
+       HAS(running & ~revoked & ~(has_registry -> fenced & GUESTS : 0), SELF) && owner != SELF ->
        if
        :: owner != NOBODY -> ADD(fenced, owner); depose_instance(owner)
        :: else
        fi;
        owner = SELF;
        is_contested = false;
-       fenced = (fenced | waiters) & ~BIT(SELF);
+       fenced = (fenced | (has_registry -> waiters : 0)) & ~BIT(SELF);
        clear_history();
        contending = contending | waiters |
                     (HAS(unanswered, SELF) -> GET_CONTENDERS(NEXT(1)) | GET_CONTENDERS(NEXT(2)) : 0);
-       waiters = 0
+       waiters = (has_registry -> 0 : waiters & ~BIT(SELF))
      }
+  // The operator finalizes the upgrade.
+  :: d_step { SELF == 0 && !has_registry -> has_registry = true }
   // The operator revokes one client.
   :: d_step {
        SELF != 1 && revoked == 0 ->

@@ -8,6 +8,7 @@
 //   NO_CANDIDATE_FENCE   a handover fences only the owner
 //   NO_PERMANENT_FENCE   a handover removes the fences of its client's guests
 //   NO_AMBIGUITY_CHECK   a handover selects one of several guests of its client
+//   NO_OPEN_ORDER        a handover selects an idle guest that opened before its client's owner
 //
 // Which guest gets the lock. Two hosts, each with one client, run two guests each. A guest's index
 // is reused after its release, so starts, migrations and handovers are unbounded. One guest runs
@@ -25,12 +26,20 @@
 #define GET_FIRST(set) (HAS(set, 0) -> 0 : (HAS(set, 1) -> 1 : (HAS(set, 2) -> 2 : 3)))
 #define OWN_CLIENT (SELF < 2 -> 3 : 12)
 #define CANDIDATES (waiters | idle_guests)
+#define IS_OWN_CLIENT_OWNER HAS(OWN_CLIENT, owner)
+
+#ifdef NO_OPEN_ORDER
+#define TARGETS (CANDIDATES & OWN_CLIENT)
+#else
+#define TARGETS (CANDIDATES & OWN_CLIENT & ~(IS_OWN_CLIENT_OWNER -> idle_guests & older : 0))
+#endif
 
 // The shard. Sets of guests are bit masks.
 byte owner = 0;
 byte designated;  // The guests of the client that a handover has designated.
 byte waiters;
 byte idle_guests;
+byte older;  // They opened the volume before the other guest of their client.
 byte fenced;
 bool is_contested;
 
@@ -90,7 +99,7 @@ inline record_write() {
 inline hand_over(target) {
   if
 #ifndef NO_AMBIGUITY_CHECK
-  :: HAS_SEVERAL(CANDIDATES & OWN_CLIENT)
+  :: HAS_SEVERAL(TARGETS)
 #endif
   :: else ->
        rightful = target;
@@ -98,10 +107,14 @@ inline hand_over(target) {
 #ifdef NO_PERMANENT_FENCE
        fenced = fenced & ~OWN_CLIENT;
 #endif
-       fenced = fenced | (owner == NOBODY -> 0 : BIT(owner));
        if
-       :: (CANDIDATES & OWN_CLIENT) != 0 -> set_owner(GET_FIRST(CANDIDATES & OWN_CLIENT))
-       :: else -> set_owner(NOBODY); designated = OWN_CLIENT
+       :: TARGETS == 0 && IS_OWN_CLIENT_OWNER
+       :: else ->
+            fenced = fenced | (owner == NOBODY -> 0 : BIT(owner));
+            if
+            :: TARGETS != 0 -> owner = GET_FIRST(TARGETS); set_owner(owner)
+            :: else -> set_owner(NOBODY); designated = OWN_CLIENT
+            fi
        fi;
 #ifndef NO_CANDIDATE_FENCE
        fenced = fenced | CANDIDATES;
@@ -117,6 +130,7 @@ end:
   // A process opens the volume.
   :: d_step {
        !HAS(unreleased, SELF) ->
+       older = older | (unreleased & OWN_CLIENT);
        ADD(unreleased, SELF);
 #ifndef NO_REGISTRATION
        ADD(idle_guests, SELF);
@@ -145,6 +159,7 @@ end:
   :: d_step {
        HAS(unreleased & ~running, SELF) ->
        REMOVE(unreleased, SELF);
+       older = older & ~OWN_CLIENT;
        REMOVE(replaced, SELF);
        REMOVE(waiters, SELF);
        REMOVE(idle_guests, SELF);
@@ -154,8 +169,17 @@ end:
        fi;
        REMOVE(fenced, SELF)
      }
-  // A handover completes a migration, or selects a replacement that has started.
-  :: d_step { HAS(running & ~sources & ~replaced, SELF) && owner != SELF -> hand_over(SELF) }
+  // A handover completes a migration, or selects a replacement that has started. Within one
+  // client, the operator means the guest that opened the volume last, or one whose write waits.
+  :: d_step {
+       HAS(running & ~sources & ~replaced, SELF) && owner != SELF &&
+       !(IS_OWN_CLIENT_OWNER && HAS(older & ~waiters, SELF)) -> hand_over(SELF)
+     }
+  // The destination is already the owner, and its client's other guest is at most an idle source.
+  :: d_step {
+       HAS(running & ~sources, SELF) && owner == SELF &&
+       (CANDIDATES & OWN_CLIENT & ~(older & idle_guests)) == 0 -> hand_over(SELF)
+     }
   // A handover precedes the start of a replacement.
   :: d_step { (unreleased & ~replaced & OWN_CLIENT) == 0 -> hand_over(NOBODY) }
   :: assert(!HAS(fenced, rightful))

@@ -73,7 +73,7 @@ BUGS = [
     Bug("takeover-from-silent-owner", "protocol/ownership.cc",
         "is_rival_connected || !may_take_over(writer)", "is_rival_connected"),
     Bug("no-waiter-fence", "protocol/ownership.cc",
-        "fenced.insert(waiters.begin(), waiters.end());", ""),
+        "fence_instance(waiter);", ""),
     Bug("handover-keeps-lease", "metadata/shard/client_commands.cc",
         "revoke_lease(state, id);", ""),
     Bug("displaced-client-returns", "metadata/shard/attachment_clients.cc",

@@ -121,6 +121,28 @@ TEST_F(OwnershipTest, HandoverNeedsOneCandidateOfItsClientAndFencesTheOthers) {
   EXPECT_EQ(ownership.fenced, (std::set{kDirect, other_guest}));
 }
 
+TEST_F(OwnershipTest, HandoverKeepsAnOwnerThatRegisteredAfterItsClientsIdleGuest) {
+  const ClientInstance other_guest{ClientId(3), 9};
+  for (const ClientInstance guest : {kDuplicate, kGuest, other_guest}) {
+    ownership.register_guest(guest);
+  }
+  record_write(kGuest);
+  ownership = from_proto(to_proto(ownership));
+  ASSERT_TRUE(ownership.hand_over(kGuest.client));
+  EXPECT_EQ(ownership.owner, kGuest);
+  EXPECT_EQ(ownership.fenced, (std::set{kDuplicate, other_guest}));
+}
+
+TEST_F(OwnershipTest, HandoverSelectsAWaiterThatRegisteredBeforeItsClientsOwner) {
+  ownership.register_guest(kGuest);
+  ownership.register_guest(kDuplicate);
+  record_write(kDuplicate);
+  record_write(kGuest);
+  ASSERT_TRUE(ownership.hand_over(kGuest.client));
+  EXPECT_EQ(ownership.owner, kGuest);
+  EXPECT_EQ(ownership.fenced, std::set{kDuplicate});
+}
+
 TEST_F(OwnershipTest, ContestedLockPassesToTheLastOpenGuest) {
   record_write(kDirect);
   ownership.register_guest(kGuest);
@@ -164,18 +186,28 @@ TEST_F(OwnershipTest, EvictsNoRecordAtTheLimit) {
   EXPECT_TRUE(ownership.hand_over(kLaterDirect.client));
 }
 
-TEST_F(OwnershipTest, RandomTransitionsKeepItValidAndSurviveEncoding) {
+// The parameter tells whether format version 5 is active from the start. If not, it becomes active
+// at step 20000, and the same number of steps follows.
+class RandomOwnershipTest : public OwnershipTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Formats, RandomOwnershipTest, testing::Bool());
+
+TEST_P(RandomOwnershipTest, TransitionsKeepItValidAndSurviveEncoding) {
   std::mt19937 generator(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
-  for (size_t step = 0; step < 20000; ++step) {
+  for (size_t step = 0; step < 40000; ++step) {
+    const bool has_registry = GetParam() || step >= 20000;
     const ClientInstance instance{ClientId(generator() % 3), generator() % 3};
     const uint64_t action = generator() % 9;
     const bool had_owner = ownership.owner.has_value();
-    if (action == 0) {
+    if (action == 0 && !has_registry) {
+      ASSERT_TRUE(ownership.hand_over_without_registry(instance.client));
+      ASSERT_EQ(ownership.owner.value().client, instance.client);
+    } else if (action == 0) {
       const Ownership previous = ownership;
       ASSERT_TRUE(ownership.hand_over(instance.client)
                       ? ownership.owner.value().client == instance.client
                       : ownership == previous);
-    } else if (action == 8 && !instance.is_direct()) {
+    } else if (action == 8 && has_registry && !instance.is_direct()) {
       ownership.register_guest(instance);
     } else if (action == 1) {
       ownership.remove_client(instance.client);
@@ -186,7 +218,9 @@ TEST_F(OwnershipTest, RandomTransitionsKeepItValidAndSurviveEncoding) {
     } else if (record_write(instance, generator() % 2 == 0) == kAccepted) {
       ASSERT_TRUE(ownership.is_uncontended_owner(instance));
     }
-    ownership.select_successor(had_owner);
+    if (has_registry) {
+      ownership.select_successor(had_owner);
+    }
     ASSERT_TRUE(ownership.is_valid());
     ASSERT_TRUE(from_proto(to_proto(ownership)) == ownership);
   }

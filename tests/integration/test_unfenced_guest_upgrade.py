@@ -3,7 +3,6 @@
 import pytest
 
 from harness.cluster import MIB, Cluster
-from harness.known_issue import check_promise, expect_failure
 from harness.relay import attach_for_qemu, run_guest, write_pattern
 from harness.releases import run_release
 from harness.scenarios import SMALL_CLUSTER
@@ -11,8 +10,7 @@ from harness.scenarios import SMALL_CLUSTER
 pytestmark = pytest.mark.previous_release
 
 
-@pytest.mark.parametrize("was_fenced", [False, pytest.param(True, marks=expect_failure(
-    "the relay takes has_been_fenced of release 0.4.0 for a permanent fence"))])
+@pytest.mark.parametrize("was_fenced", [False, True])
 def test_owner_writes_after_the_upgrade_of_its_relay(scratch_directory, was_fenced):
     with run_release("0.4.0", scratch_directory, **SMALL_CLUSTER) as old_cluster:
         old_cluster.run("volume", "create", "vm", "--size", MIB)
@@ -29,4 +27,20 @@ def test_owner_writes_after_the_upgrade_of_its_relay(scratch_directory, was_fenc
 
             output = write_pattern(owner, 4)
             assert old_cluster.get_clients("vm")[0]["is_owner"]
-    check_promise("wrote" in output, f"the owner's write failed: {output}")
+    assert "wrote" in output, f"the owner's write failed: {output}"
+
+
+def test_fenced_guest_stays_fenced_after_the_upgrade_of_its_relay(scratch_directory):
+    with run_release("0.4.0", scratch_directory, **SMALL_CLUSTER) as old_cluster:
+        old_cluster.run("volume", "create", "vm", "--size", MIB)
+        with run_guest(attach_for_qemu(old_cluster)) as guest:
+            assert "wrote" in write_pattern(guest, 1)
+            old_cluster.attach("vm")
+            old_cluster.run("volume", "handover", "vm", "--client", 1)
+            assert "not permitted" in write_pattern(guest, 2)
+
+            Cluster(old_cluster.directory).run("relay", "restart")
+
+            assert "not permitted" in write_pattern(guest, 3)
+            old_cluster.run("volume", "handover", "vm", "--client", 0)
+            assert "not permitted" in write_pattern(guest, 4)

@@ -3,15 +3,13 @@
 import pytest
 
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.relay import attach_for_qemu, begin_write, read_output, run_guest, write_pattern
 from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import wait_until
 from test_guest_ownership import has_waiter
 
 
-@pytest.mark.parametrize("has_source_written", [True, pytest.param(False, marks=expect_failure(
-    "the handover selects the idle source, because the destination is already the owner"))])
+@pytest.mark.parametrize("has_source_written", [True, False])
 def test_destination_writes_after_the_handover(start_cluster, has_source_written):
     cluster = start_cluster(**SMALL_CLUSTER)
     cluster.run("volume", "create", "vm", "--size", MIB)
@@ -23,9 +21,9 @@ def test_destination_writes_after_the_handover(start_cluster, has_source_written
         wait_until(lambda: has_waiter(cluster) if has_source_written
                    else cluster.get_clients("vm")[0]["is_owner"], "the write arrives")
 
-        cluster.run("volume", "handover", "vm", "--client", 0, expected_status=None)
+        cluster.run("volume", "handover", "vm", "--client", 0)
 
         first_output = read_output(destination)
         output = write_pattern(destination, 3)
-    check_promise("wrote" in first_output and "wrote" in output,
-                  f"the destination's write failed: {first_output} {output}")
+    assert "wrote" in first_output and "wrote" in output, (
+        f"the destination's write failed: {first_output} {output}")

@@ -6,7 +6,6 @@ import pytest
 
 from harness.cluster import MIB
 from harness.device_host import create_device_host
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import wait_until
 from test_mapped_devices import format_write
@@ -16,7 +15,6 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="dpkg and virtiofsd ne
 UNMAP_TIMEOUT_SECONDS = 10
 
 
-@expect_failure("a query accepts a revocation only from the gateway of the URI")
 def test_revoked_device_is_unmapped_without_the_gateway_of_its_uri(start_cluster,
                                                                    scratch_directory):
     cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
@@ -35,4 +33,4 @@ def test_revoked_device_is_unmapped_without_the_gateway_of_its_uri(start_cluster
         cluster.start_nodes("gateway-0")
         if "Unmapped" not in output:
             host.run("caldera volume unmap vm")
-    check_promise("Unmapped" in output, output)
+    assert "Unmapped" in output, output

@@ -3,7 +3,6 @@
 import pytest
 
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.relay import (attach_for_qemu, begin_write, has_output, read_output, run_guest,
                            write_pattern)
 from harness.releases import run_release
@@ -15,8 +14,7 @@ pytestmark = pytest.mark.previous_release
 REFUSAL_SECONDS = 5
 
 
-@pytest.mark.parametrize("is_address_reused", [False, pytest.param(True, marks=expect_failure(
-    "the relay stores a refused handshake as a permanent fence"))])
+@pytest.mark.parametrize("is_address_reused", [False, True])
 def test_owner_writes_once_its_gateway_has_returned(start_cluster, scratch_directory,
                                                     is_address_reused):
     cluster = start_cluster(**SMALL_CLUSTER)
@@ -35,4 +33,4 @@ def test_owner_writes_once_its_gateway_has_returned(start_cluster, scratch_direc
 
         output = write_pattern(owner, 3)
         assert cluster.get_clients("vm")[0]["is_owner"]
-    check_promise("wrote" in output, f"the owner's write failed: {output}")
+    assert "wrote" in output, f"the owner's write failed: {output}"

@@ -1,4 +1,4 @@
-# A late backup lets an intact one expire for an incomplete one (open)
+# A late backup lets an intact one expire for an incomplete one
 
 **Found by** a model that tested the expiry of backups.
 
@@ -7,4 +7,9 @@
 
 **Cause.** `attempt_expiry()` lists the objects of the last upload, and not those of the backups that displace the expired ones.
 
-**Test.** `known_issues/test_expiry_after_late_backup.py`.
+**Fix.** An expiry also lists the objects of the backup with the newest snapshot, and refuses if one is missing. So does a backup of an older
+snapshot with `--keep`, which then commits without expiring any.
+
+**Cost.** Those two cases read the indexes and listings of one more backup.
+
+**Test.** `tests/integration/test_expiry_after_late_backup.py`.

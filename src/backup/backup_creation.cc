@@ -52,7 +52,7 @@ class BackupUpload {
       *manifest_.add_garbage() = make_reference(id);
     }
     *manifest_.add_backups() = backup_;
-    expire_oldest_backups(manifest_, options_.keep_count.value_or(kMaxBackupCount));
+    CO_RETURN_IF_ERROR(co_await expire_displaced_backups());
     if (const size_t size = manifest_.ByteSizeLong(); size > options_.max_manifest_size) {
       co_return make_error(ErrorCode::kNoSpace,
                            "the manifest of volume '{}' would have {} bytes, and the limit is {}: "
@@ -67,6 +67,23 @@ class BackupUpload {
     format::RegionIndex index;
     bool has_losses = false;
   };
+
+  // The upload has listed only its own objects, and a backup of a newer snapshot may lack some.
+  Task<Status> expire_displaced_backups() {
+    const uint32_t keep_count = options_.keep_count.value_or(kMaxBackupCount);
+    const format::Backup& newest = find_newest_backup(manifest_);
+    if (std::cmp_greater(manifest_.backups_size(), keep_count) &&
+        newest.sequence() != backup_.sequence()) {
+      const Status status = co_await check_objects_listed(repository_, newest);
+      if (is_object_lost(status)) {
+        log_warning("newest backup incomplete, expiry skipped", {{"error", status.error()}});
+        co_return Status();
+      }
+      CO_RETURN_IF_ERROR(status);
+    }
+    expire_oldest_backups(manifest_, keep_count);
+    co_return Status();
+  }
 
   // Without the base's manifest or one of its indexes, the blocks are uploaded again.
   Task<Status> load_base() {

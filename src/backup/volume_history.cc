@@ -70,19 +70,6 @@ Task<Status> delete_unused_objects(Repository& repository, const VolumeHistory& 
   co_return Status();
 }
 
-Task<Status> check_objects_listed(Repository& repository, const format::Backup& backup) {
-  CO_ASSIGN_OR_RETURN(const auto manifest, co_await load_backup_manifest(repository, backup));
-  ObjectListing listing(repository, backup.volume_id());
-  for (const format::Region& region : manifest.regions()) {
-    CO_ASSIGN_OR_RETURN(const auto index,
-                        co_await load_region_index(repository, backup.volume_id(), region));
-    for (const format::Pack& pack : index.packs()) {
-      CO_RETURN_IF_ERROR(co_await listing.check_listed(pack.object()));
-    }
-  }
-  co_return Status();
-}
-
 // Appends the backups that it has removed to `expired`.
 Task<Status> attempt_expiry(Repository& repository, uint32_t keep_count, VolumeHistory& history,
                             std::vector<format::Backup>& expired) {
@@ -92,11 +79,17 @@ Task<Status> attempt_expiry(Repository& repository, uint32_t keep_count, VolumeH
   const std::vector<format::Backup> removed(backups.begin(),
                                             backups.end() - manifest.backups_size());
   if (!removed.empty() && keep_count != 0) {
-    const format::Backup& newest = *manifest.backups().rbegin();
-    if (Status status = co_await check_objects_listed(repository, newest); !status) {
-      status.error().message.insert(0, fmt::format("no backup expires for {}@{}: ",
-                                                   newest.volume_name(), newest.snapshot_name()));
-      co_return status;
+    const uint64_t newest_sequence = find_newest_backup(manifest).sequence();
+    for (const format::Backup& kept : manifest.backups()) {
+      if (kept.sequence() != newest_sequence && kept.sequence() != backups.rbegin()->sequence()) {
+        continue;
+      }
+      if (Status status = co_await check_objects_listed(repository, kept); !status) {
+        status.error().message.insert(
+            0,
+            fmt::format("no backup expires for {}@{}: ", kept.volume_name(), kept.snapshot_name()));
+        co_return status;
+      }
     }
   }
   // Only a commit proves that no writer will use the objects of the next sequence.
@@ -173,6 +166,25 @@ format::Manifest make_next_manifest(const VolumeHistory& history) {
     *manifest.mutable_garbage() = history.manifest.garbage();
   }
   return manifest;
+}
+
+const format::Backup& find_newest_backup(const format::Manifest& manifest) {
+  return *std::ranges::max_element(manifest.backups(), {}, [](const format::Backup& backup) {
+    return std::pair(backup.created_at_ms(), backup.sequence());
+  });
+}
+
+Task<Status> check_objects_listed(Repository& repository, const format::Backup& backup) {
+  CO_ASSIGN_OR_RETURN(const auto manifest, co_await load_backup_manifest(repository, backup));
+  ObjectListing listing(repository, backup.volume_id());
+  for (const format::Region& region : manifest.regions()) {
+    CO_ASSIGN_OR_RETURN(const auto index,
+                        co_await load_region_index(repository, backup.volume_id(), region));
+    for (const format::Pack& pack : index.packs()) {
+      CO_RETURN_IF_ERROR(co_await listing.check_listed(pack.object()));
+    }
+  }
+  co_return Status();
 }
 
 void expire_oldest_backups(format::Manifest& manifest, uint32_t keep_count) {

@@ -48,6 +48,12 @@ Task<Result<format::Manifest>> load_backup_manifest(Repository& repository, form
 // Returns the successor of the last manifest: the same backups, and any undeleted garbage.
 format::Manifest make_next_manifest(const VolumeHistory& history);
 
+// Returns the backup of the newest snapshot, which need not be the last upload. Requires a backup.
+const format::Backup& find_newest_backup(const format::Manifest& manifest);
+
+// Fails with an error that is_object_lost() accepts if `backup` lacks an object.
+Task<Status> check_objects_listed(Repository& repository, const format::Backup& backup);
+
 // Removes backups from the start of the list, and adds the objects that only they use to the
 // garbage. It stops at the first that lacks `keep_count` successors whose snapshots are at least as
 // new, so neither a late backup of an old snapshot nor a wrong clock displaces a newer backup.
@@ -66,7 +72,7 @@ Task<Status> delete_garbage(Repository& repository, const VolumeHistory& history
 
 // Keeps the newest `keep_count` backups, and returns the others. It also reads all their indexes,
 // and deletes the objects that failed writers have left. A running backup then starts again.
-// Unless `keep_count` is 0, it expires nothing if the newest backup lacks an object.
+// Unless `keep_count` is 0, it expires nothing if the newest or the last backup lacks an object.
 Task<Result<std::vector<format::Backup>>> expire_backups(Repository& repository, uint64_t volume_id,
                                                          uint32_t keep_count);
 

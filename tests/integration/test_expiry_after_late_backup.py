@@ -1,20 +1,17 @@
-"""`backup expire` after the loss of a pack, if the last upload is that of an old snapshot."""
+"""Expiry after the loss of a pack, if the last upload is that of an old snapshot."""
 
 import pytest
 
 from harness.client import Client, generate_data
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER
 from test_s3_faults import REPOSITORY, server
 
 __all__ = ["server"]  # A fixture.
 
 
-@pytest.mark.parametrize("has_late_backup", [False, pytest.param(True, marks=expect_failure(
-    "only the last upload is checked, although it displaces nothing", is_strict=True))])
-def test_intact_backup_does_not_expire_for_an_incomplete_one(start_cluster, server,
-                                                             has_late_backup):
+@pytest.mark.parametrize("command", ["expire", "expire-after-late-backup", "create"])
+def test_intact_backup_does_not_expire_for_an_incomplete_one(start_cluster, server, command):
     cluster = start_cluster(**SMALL_CLUSTER)
     client = Client(cluster.create_attached_volume("vm", MIB))
     for name in ("monday", "tuesday", "wednesday"):
@@ -24,13 +21,17 @@ def test_intact_backup_does_not_expire_for_an_incomplete_one(start_cluster, serv
     earlier_keys = set(server.objects)
     cluster.run("backup", "create", "vm@wednesday", REPOSITORY)
     pack_key = max(set(server.objects) - earlier_keys, key=lambda key: len(server.objects[key]))
-    if has_late_backup:
+    if command == "expire-after-late-backup":
         cluster.run("backup", "create", "vm@monday", REPOSITORY)
     del server.objects[pack_key]
     cluster.run("backup", "verify", f"{REPOSITORY}/vm@tuesday")
     cluster.run("backup", "verify", f"{REPOSITORY}/vm@wednesday", expected_status=1)
 
-    cluster.run("backup", "expire", REPOSITORY, "vm", "--keep", 1, "--yes", expected_status=None)
+    if command == "create":
+        cluster.run("backup", "create", "vm@monday", REPOSITORY, "--keep", 1)
+    else:
+        cluster.run("backup", "expire", REPOSITORY, "vm", "--keep", 1, "--yes", expected_status=1)
 
     names = [backup["snapshot"] for backup in cluster.run_json("backup", "list", REPOSITORY)]
-    check_promise("vm@tuesday" in names, f"only {names} remain")
+    assert "vm@tuesday" in names, f"only {names} remain"
+    cluster.run("backup", "verify", f"{REPOSITORY}/vm@tuesday")

@@ -10,6 +10,7 @@
 #include "management/status.h"
 #include "protocol/cluster_management_methods.h"
 #include "protocol/cluster_space.h"
+#include "protocol/stop_permit.h"
 #include "rpc/builtin_methods.h"
 
 namespace caldera::management {
@@ -399,8 +400,8 @@ Task<Result<StopAssessment>> acquire_stop_permit(Context context, NodeSelection 
 
 Task<Status> release_stop_permit(Context context, StopAssessment assessment,
                                  bool ends_other_permits) {
-  // Without an ID, an earlier permit is indistinguishable from this one, so both stay.
-  const NodeSelection selection{.names = assessment.permit_id == 0
+  // Without an ID, an earlier permit is indistinguishable from this one, so both stay or end.
+  const NodeSelection selection{.names = assessment.permit_id == 0 && !ends_other_permits
                                              ? list_newly_reserved_names(assessment)
                                              : assessment.reserved_names};
   if (selection.names.empty()) {
@@ -413,6 +414,15 @@ Task<Status> release_stop_permit(Context context, StopAssessment assessment,
   request.set_ends_other_permits(ends_other_permits);
   CO_RETURN_IF_ERROR(co_await set_maintenance(context, nodes, membership.format_version(),
                                               selection, 0s, request));
+  co_return Status();
+}
+
+Task<Status> abandon_stop_permit(Context context, StopAssessment assessment) {
+  if (assessment.permit_id != 0) {
+    proto::SetMaintenanceRequest request;
+    request.set_permit_id(assessment.permit_id | kAbandonedPermitFlag);
+    CO_RETURN_IF_ERROR(co_await call_cluster_group(context, methods::kSetMaintenance, request));
+  }
   co_return Status();
 }
 

@@ -47,14 +47,17 @@ Task<Result<StopAssessment>> reserve_stop(Context context, NodeSelection selecti
 Task<Result<StopAssessment>> wait_and_reserve_stop(Context context, NodeSelection selection,
                                                    Duration duration);
 
-// As wait_and_reserve_stop(), but with the permit `permit_id`, which is random and not 0. From
-// format version 5 on, it is independent of the nodes' other permits.
+// As wait_and_reserve_stop(), but with the permit `permit_id`, which is random, not 0 and below
+// kAbandonedPermitFlag. From format version 5 on, it is independent of the nodes' other permits.
 Task<Result<StopAssessment>> acquire_stop_permit(Context context, NodeSelection selection,
                                                  Duration duration, uint64_t permit_id);
 
 // Ends the permit for which acquire_stop_permit() has returned `assessment`. `ends_other_permits`
-// includes the permits that other calls of that function have left on its nodes.
+// includes the abandoned permits of its nodes and, before format version 5, all their permits.
 Task<Status> release_stop_permit(Context context, StopAssessment assessment,
                                  bool ends_other_permits);
+
+// Keeps that permit, but lets a later release_stop_permit() with `ends_other_permits` end it.
+Task<Status> abandon_stop_permit(Context context, StopAssessment assessment);
 
 }  // namespace caldera::management

@@ -8,6 +8,7 @@
 #include "management/maintenance.h"
 #include "os/process.h"
 #include "protocol/failure_domain.h"
+#include "protocol/stop_permit.h"
 
 namespace caldera::cli {
 namespace {
@@ -103,8 +104,8 @@ Task<Result<management::StopAssessment>> acquire_permit(management::Context cont
       co_return assessment;
     }
   }
-  co_return co_await management::acquire_stop_permit(context, select(nodes), duration,
-                                                     context.cluster.get_runtime().random() | 1);
+  const uint64_t permit_id = (context.cluster.get_runtime().random() | 1) & ~kAbandonedPermitFlag;
+  co_return co_await management::acquire_stop_permit(context, select(nodes), duration, permit_id);
 }
 
 // `is_resumed`: an earlier restart has stopped at `nodes`, and may have left its permit.
@@ -119,11 +120,19 @@ Status restart_nodes(const GlobalOptions& options, const std::string& command, c
     return make_error(ErrorCode::kConflict, "it is not safe to stop its nodes. {}",
                       fmt::join(permit.problems, " "));
   }
-  RETURN_IF_ERROR(run_on_hosts(command, nodes));
-  RETURN_IF_ERROR(
-      run_operation_for(timeout, options, management::wait_until_up,
-                        management::NodeSelection{.names = management::list_node_names(nodes)}));
-  return run_operation(options, management::release_stop_permit, permit, is_resumed);
+  Status status = [&]() -> Status {
+    RETURN_IF_ERROR(run_on_hosts(command, nodes));
+    RETURN_IF_ERROR(
+        run_operation_for(timeout, options, management::wait_until_up,
+                          management::NodeSelection{.names = management::list_node_names(nodes)}));
+    return run_operation(options, management::release_stop_permit, permit, is_resumed);
+  }();
+  if (!status && !run_operation(options, management::abandon_stop_permit, permit)) {
+    status.error().message += fmt::format(
+        "; its permit may remain: once the nodes are up, run 'caldera maintenance end {}'",
+        fmt::join(permit.reserved_names, " "));
+  }
+  return status;
 }
 
 Status run_restart(const GlobalOptions& options, const Arguments& arguments) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "protocol/stop_permit.h"
+
 namespace caldera {
 
 int64_t get_last_end_time(const StopPermits& permits) {
@@ -18,13 +20,18 @@ void merge_permits(const StopPermits& added, StopPermits& permits) {
 void update_permits(const proto::ClusterCommand::SetMaintenance& command, uint64_t permit_id,
                     bool is_named, StopPermits& permits) {
   const proto::SetMaintenanceRequest& request = command.request();
-  if (request.duration_seconds() == 0) {
+  const auto is_abandoned = [](uint64_t id) { return (id & kAbandonedPermitFlag) != 0; };
+  if (request.duration_seconds() == 0 && is_abandoned(permit_id)) {
+    if (const auto permit = permits.extract(permit_id & ~kAbandonedPermitFlag)) {
+      merge_permits({{permit_id, permit.mapped()}}, permits);
+    }
+  } else if (request.duration_seconds() == 0) {
     std::erase_if(permits, [&](const auto& permit) {
       if (permit_id == 0) {
         return is_named;
       }
       return permit.first == permit_id ||
-             (is_named && request.ends_other_permits() && permit.first != 0);
+             (is_named && request.ends_other_permits() && is_abandoned(permit.first));
     });
   } else if (is_named) {
     std::erase_if(permits, [&](const auto& permit) { return permit.second <= command.time(); });

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "metadata/cluster/node_registry.h"
+#include "protocol/stop_permit.h"
 
 namespace caldera {
 namespace {
@@ -46,6 +47,21 @@ TEST_F(StopPermitsTest, EndOfOnePermitKeepsTheOthers) {
   EXPECT_EQ(get_end_time("a"), 20);
   set_permit("a", 8, 0);
   EXPECT_EQ(get_end_time("a"), 10);
+}
+
+TEST_F(StopPermitsTest, EndOfOtherPermitsRemovesOnlyAbandonedOnes) {
+  register_disk("a", "first");
+  set_permit("a", 7, 30);
+  set_permit("a", 8, 20);
+  set_permit("a", 7 | kAbandonedPermitFlag, 0);
+  EXPECT_EQ(get_end_time("a"), 30);
+
+  proto::ClusterCommand::SetMaintenance command;
+  command.mutable_request()->add_names("a");
+  command.mutable_request()->set_permit_id(9);
+  command.mutable_request()->set_ends_other_permits(true);
+  ASSERT_TRUE(registry.set_maintenance(command, kFormatVersion5));
+  EXPECT_EQ(get_end_time("a"), 20);
 }
 
 TEST_F(StopPermitsTest, NewDiskInheritsOnlyPermitsOfItsWholeHost) {

@@ -6,7 +6,6 @@ import shlex
 import pytest
 
 from harness.cluster import Cluster
-from harness.known_issue import check_promise, expect_failure
 from harness.releases import run_release
 from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import wait_until
@@ -17,8 +16,7 @@ RESTART = ["cluster", "restart", "--role", "storage"]
 
 
 @pytest.mark.previous_release
-@pytest.mark.parametrize("uses_old_command", [True, pytest.param(False, marks=expect_failure(
-    "before the finalization, a resumed restart keeps the failed run's permit", is_strict=True))])
+@pytest.mark.parametrize("uses_old_command", [True, False])
 def test_failed_restart_continues_during_an_upgrade(scratch_directory, uses_old_command):
     with run_release("0.4.0", scratch_directory, **CLUSTER_OPTIONS) as old:
         cluster = old if uses_old_command else Cluster(old.directory)
@@ -28,13 +26,11 @@ def test_failed_restart_continues_during_an_upgrade(scratch_directory, uses_old_
         result = cluster.run(*RESTART, "--from", "rack-3", "--exec", "true", "--timeout", 30,
                              expected_status=None)
 
-        check_promise("storage-3" not in list_reserved_nodes(cluster), result.stderr)
+        assert "storage-3" not in list_reserved_nodes(cluster), result.stderr
         assert result.returncode == 0, result.stderr
 
 
-@pytest.mark.parametrize("options", [[], pytest.param(["--from", "rack-0"], marks=expect_failure(
-    "--from ends the permits of all restarts in that rack", is_strict=True))],
-    ids=["from-start", "resumed"])
+@pytest.mark.parametrize("options", [[], ["--from", "rack-0"]], ids=["from-start", "resumed"])
 def test_restart_keeps_the_permit_of_a_running_restart(start_cluster, scratch_directory, options):
     cluster = start_cluster(**CLUSTER_OPTIONS)
     started, released = scratch_directory / "started", scratch_directory / "released"
@@ -53,5 +49,5 @@ def test_restart_keeps_the_permit_of_a_running_restart(start_cluster, scratch_di
         finally:
             released.touch()
 
-    check_promise(reserved_nodes == ["storage-0", "storage-5", "storage-10"],
-                  f"the command for rack-0 is running, and {reserved_nodes} have permits")
+    assert reserved_nodes == ["storage-0", "storage-5", "storage-10"], (
+        f"the command for rack-0 is running, and {reserved_nodes} have permits")

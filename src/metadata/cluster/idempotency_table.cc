@@ -6,16 +6,17 @@ namespace caldera {
 
 std::string IdempotencyTable::select_record_key(const proto::RecordAttemptRequest& request,
                                                 FormatVersion version) const {
-  if (request.scope().empty() || version < kFormatVersion5) {
+  if (version < kFormatVersion5) {
     return request.key();
   }
   // No key contains a line feed.
   const std::string scoped_key = request.scope() + '\n' + request.key();
-  // The first attempt may have preceded version 5.
-  const proto::IdempotencyRecord* const unscoped = find_record(request.key());
-  const bool repeats_unscoped_request = find_record(scoped_key) == nullptr && unscoped != nullptr &&
-                                        unscoped->fingerprint() == request.fingerprint();
-  return repeats_unscoped_request ? request.key() : scoped_key;
+  // Only a record from before version 5 has a bare key, and its scope is unknown.
+  const proto::IdempotencyRecord* const legacy = find_record(request.key());
+  const bool uses_legacy_record =
+      find_record(scoped_key) == nullptr && legacy != nullptr &&
+      (request.scope().empty() || legacy->fingerprint() == request.fingerprint());
+  return uses_legacy_record ? request.key() : scoped_key;
 }
 
 Status IdempotencyTable::record_attempt(const proto::RecordAttemptRequest& request,

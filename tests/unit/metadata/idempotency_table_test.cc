@@ -38,12 +38,32 @@ TEST(IdempotencyTableTest, ScopedRetryFindsRecordFromBeforeFormatVersion5) {
   EXPECT_EQ(table.get_records().size(), 2);
 }
 
+TEST(IdempotencyTableTest, ScopedRequestIgnoresUnscopedRecordOfFormatVersion5) {
+  IdempotencyTable table;
+  ASSERT_TRUE(table.record_attempt(make_attempt("key", "first", 204), kFormatVersion5));
+  proto::RecordAttemptRequest request = make_attempt("key", "second");
+  request.set_scope("a-");
+  ASSERT_TRUE(table.record_attempt(request, kFormatVersion5));
+  EXPECT_FALSE(
+      table.find_record(table.select_record_key(request, kFormatVersion5))->has_response());
+}
+
+TEST(IdempotencyTableTest, UnscopedRequestFindsRecordFromBeforeFormatVersion5) {
+  IdempotencyTable table;
+  proto::RecordAttemptRequest request = make_attempt("key", "first");
+  ASSERT_TRUE(table.record_attempt(request, kFormatVersion4));
+  ASSERT_TRUE(table.record_attempt(request, kFormatVersion5));
+  request.set_fingerprint("other");
+  EXPECT_TRUE(has_error(table.record_attempt(request, kFormatVersion5), ErrorCode::kConflict));
+  EXPECT_EQ(table.get_records().size(), 1);
+}
+
 TEST(IdempotencyTableTest, KeepsFirstResponse) {
   IdempotencyTable table;
   ASSERT_TRUE(table.record_attempt(make_attempt("key", "first")));
   ASSERT_TRUE(table.record_attempt(make_attempt("key", "first", 204)));
   ASSERT_TRUE(table.record_attempt(make_attempt("key", "second", 409, true)));
-  EXPECT_EQ(table.find_record("key")->response().status(), 204);
+  EXPECT_EQ(table.find_record("\nkey")->response().status(), 204);
 }
 
 TEST(IdempotencyTableTest, IgnoresResponseOfAttemptThatMissedARepetition) {
@@ -51,10 +71,10 @@ TEST(IdempotencyTableTest, IgnoresResponseOfAttemptThatMissedARepetition) {
   ASSERT_TRUE(table.record_attempt(make_attempt("key", "first")));
   ASSERT_TRUE(table.record_attempt(make_attempt("key", "second")));
   ASSERT_TRUE(table.record_attempt(make_attempt("key", "first", 409)));
-  EXPECT_FALSE(table.find_record("key")->has_response());
+  EXPECT_FALSE(table.find_record("\nkey")->has_response());
   ASSERT_TRUE(table.record_attempt(make_attempt("key", "first", 204, true)));
-  EXPECT_EQ(table.find_record("key")->response().status(), 204);
-  EXPECT_EQ(table.find_record("key")->first_attempt(), "first");
+  EXPECT_EQ(table.find_record("\nkey")->response().status(), 204);
+  EXPECT_EQ(table.find_record("\nkey")->first_attempt(), "first");
 }
 
 TEST(IdempotencyTableTest, RejectsOtherFingerprintAndOversizedRecord) {
@@ -63,7 +83,7 @@ TEST(IdempotencyTableTest, RejectsOtherFingerprintAndOversizedRecord) {
   proto::RecordAttemptRequest request = make_attempt("key", "second");
   request.set_fingerprint("other");
   EXPECT_TRUE(has_error(table.record_attempt(request), ErrorCode::kConflict));
-  EXPECT_FALSE(table.find_record("key")->is_repeated());
+  EXPECT_FALSE(table.find_record("\nkey")->is_repeated());
   EXPECT_TRUE(has_error(table.record_attempt(make_attempt(std::string(5000, 'k'), "first")),
                         ErrorCode::kInvalidArgument));
   EXPECT_EQ(table.get_records().size(), 1);

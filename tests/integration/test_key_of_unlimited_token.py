@@ -6,14 +6,12 @@ import pytest
 
 from harness.api import ApiClient
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER
 from test_api_tokens import create_client
 
 
-@pytest.mark.parametrize("first_options", [["--prefix", "a"], pytest.param([], marks=expect_failure(
-    "a scoped key falls back to an unscoped record of any age", is_strict=True))],
-    ids=["other-prefix", "no-prefix"])
+@pytest.mark.parametrize("first_options", [["--prefix", "a"], []],
+                         ids=["other-prefix", "no-prefix"])
 def test_equal_request_in_another_set_of_keys_applies(start_cluster, first_options):
     def create_volume(api: ApiClient) -> int:
         headers = {"Authorization": f"Bearer {api.token}", "Idempotency-Key": "create-a-1"}
@@ -26,4 +24,4 @@ def test_equal_request_in_another_set_of_keys_applies(start_cluster, first_optio
 
     assert create_volume(create_client(cluster, "tenant", "--prefix", "a-")) == 204
 
-    check_promise(cluster.run_json("volume", "list"), "the response is 204, and no volume exists")
+    assert cluster.run_json("volume", "list"), "the response is 204, and no volume exists"

@@ -19,11 +19,17 @@ constexpr uint64_t kMaxPartCount = 10'000;
 constexpr uint64_t kMaxObjectSize = 5 * kTiB;
 
 // The event loop cannot report a signal while its thread sends the request.
+template <typename Function>
+std::invoke_result_t<Function, std::stop_token> call_until_interrupted(Function send_request) {
+  const std::stop_token stop = get_termination_token();
+  auto response = send_request(stop);
+  return stop.stop_requested() ? make_interruption_error() : std::move(response);
+}
+
 Result<S3Response> send_until_interrupted(const S3Options& options,
                                           const backup::S3Request& request) {
-  const std::stop_token stop = get_termination_token();
-  Result<S3Response> response = send_s3_request(options, request, stop);
-  return stop.stop_requested() ? make_interruption_error() : std::move(response);
+  return call_until_interrupted(
+      [&](const std::stop_token& stop) { return send_s3_request(options, request, stop); });
 }
 
 Status check_names_object(const S3Address& address) {
@@ -44,7 +50,9 @@ Status check_no_other_lock(const S3Options& options, const S3Address& address,
                            const std::string& own_entry = "") {
   const auto store = backup::make_s3_store(options, {address.bucket});
   const std::string directory = format_lock_directory(address);
-  ASSIGN_OR_RETURN(const auto entries, store->list_directory(directory, {}));
+  ASSIGN_OR_RETURN(const auto entries, call_until_interrupted([&](const std::stop_token& stop) {
+                     return store->list_directory(directory, stop);
+                   }));
   for (const std::string& entry : entries) {
     if (entry != own_entry) {
       return make_error(ErrorCode::kAlreadyExists,
@@ -56,7 +64,7 @@ Status check_no_other_lock(const S3Options& options, const S3Address& address,
 }
 
 Status check_object_absent(const S3Options& options, const S3Address& address) {
-  const auto object = send_s3_request(options, {"HEAD", address});
+  const auto object = send_until_interrupted(options, {"HEAD", address});
   if (has_error(object, ErrorCode::kNotFound)) {
     return {};
   }
@@ -73,8 +81,12 @@ class MultipartUpload final : public OutputStream {
         part_size_(part_size) {}
 
   ~MultipartUpload() override {
+    if (is_committed_ && lock_address_ &&
+        send_until_interrupted(options_, {"DELETE", *lock_address_})) {
+      return;
+    }
+    options_.timeout = 2s;
     if (!is_committed_) {
-      options_.timeout = 2s;
       std::ignore = send_s3_request(options_, {"DELETE", address_, {{"uploadId", upload_id_}}});
     }
     if (lock_address_) {
@@ -107,25 +119,33 @@ class MultipartUpload final : public OutputStream {
   Status acquire_lock() {
     const std::string entry = fmt::format("{:08x}", compute_checksum(to_bytes(upload_id_)));
     lock_address_ = S3Address{address_.bucket, format_lock_directory(address_) + "/" + entry};
-    RETURN_IF_ERROR(send_s3_request(options_, {"PUT", *lock_address_}));
+    RETURN_IF_ERROR(send_until_interrupted(options_, {"PUT", *lock_address_}));
     return check_no_other_lock(options_, address_, entry);
   }
 
   Status complete_upload() {
     const std::string body =
         fmt::format("<CompleteMultipartUpload>{}</CompleteMultipartUpload>", part_list_);
-    const auto response = send_s3_request(options_, {"POST",
-                                                     address_,
-                                                     {{"uploadId", upload_id_}},
-                                                     {"If-None-Match: *"},
-                                                     body,
-                                                     "CompleteMultipartUploadResult"});
+    const std::stop_token stop = get_termination_token();
+    const auto response = send_s3_request(options_,
+                                          {"POST",
+                                           address_,
+                                           {{"uploadId", upload_id_}},
+                                           {"If-None-Match: *"},
+                                           body,
+                                           "CompleteMultipartUploadResult"},
+                                          stop);
     // An attempt whose response was lost may have completed it, and so have ended the upload.
     if (has_error(response, ErrorCode::kNotFound)) {
-      const auto object = send_s3_request(options_, {"HEAD", address_});
+      const auto object = send_s3_request(options_, {"HEAD", address_}, stop);
       if (object && object->content_length == uploaded_bytes_) {
         return {};
       }
+    }
+    if (!response && stop.stop_requested()) {
+      const Error error = make_interruption_error().error();
+      return make_error(error.code, "{}; the server may have completed {}", error.message,
+                        format_s3_address(address_));
     }
     RETURN_IF_ERROR(response);
     return {};
@@ -179,7 +199,7 @@ Result<size_t> read_range(const S3Options& options, const S3Address& address,
 
 Result<S3Image> open_s3_image(const S3Options& options, const S3Address& address) {
   RETURN_IF_ERROR(check_names_object(address));
-  ASSIGN_OR_RETURN(const S3Response object, send_s3_request(options, {"HEAD", address}));
+  ASSIGN_OR_RETURN(const S3Response object, send_until_interrupted(options, {"HEAD", address}));
   return S3Image{object.content_length, std::bind_front(read_range, options, address, object)};
 }
 
@@ -197,7 +217,7 @@ Result<std::unique_ptr<OutputStream>> create_s3_image(const S3Options& options,
   RETURN_IF_ERROR(check_no_other_lock(options, address));
   ASSIGN_OR_RETURN(
       const S3Response response,
-      send_s3_request(
+      send_until_interrupted(
           options, {"POST", address, {{"uploads", ""}}, {}, {}, "InitiateMultipartUploadResult"}));
   ASSIGN_OR_RETURN(const auto ids, backup::find_xml_values(
                                        response.body, "InitiateMultipartUploadResult.UploadId"));

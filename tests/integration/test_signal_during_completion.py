@@ -5,21 +5,22 @@ import threading
 
 import pytest
 
-from harness.known_issue import check_promise_within, expect_failure
 from harness.s3_mock import make_error_response
-from harness.waiting import TIMEOUT_SECONDS
+from harness.waiting import TIMEOUT_SECONDS, wait_until
 from test_s3_faults import cluster, is_completion, server
 from test_transfer_endings import start_command
 
 __all__ = ["cluster", "server"]  # Fixtures.
 
-IGNORES_SIGNAL = expect_failure("only the requests for data have a stop token", is_strict=True)
-
 
 @pytest.mark.parametrize("begins_outage", [
     pytest.param(lambda request: "partNumber" in request.query, id="part"),
-    pytest.param(lambda request: True, id="start", marks=IGNORES_SIGNAL),
-    pytest.param(is_completion, id="completion", marks=IGNORES_SIGNAL)])
+    pytest.param(lambda request: True, id="start"),
+    pytest.param(lambda request: "uploads" in request.query, id="creation"),
+    pytest.param(lambda request: request.method == "PUT" and "partNumber" not in request.query,
+                 id="lock"),
+    pytest.param(is_completion, id="completion"),
+    pytest.param(lambda request: request.method == "DELETE", id="unlock")])
 def test_export_ends_after_a_signal(cluster, server, begins_outage):
     is_unavailable = threading.Event()
 
@@ -35,4 +36,4 @@ def test_export_ends_after_a_signal(cluster, server, begins_outage):
     server.hook = fail_request
     with start_command(cluster, "volume", "export", "vm@first", "s3://backups/image") as export:
         assert is_unavailable.wait(TIMEOUT_SECONDS)
-        check_promise_within(15, has_exited_after_signal, "the export ignores SIGTERM")
+        wait_until(has_exited_after_signal, "the export ends after SIGTERM", 15)

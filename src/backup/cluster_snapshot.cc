@@ -3,6 +3,7 @@
 #include "base/counters.h"
 #include "blockmap/movable_snapshot.h"
 #include "protocol/redirected_calls.h"
+#include "protocol/shard_methods.h"
 #include "protocol/volume_methods.h"
 #include "runtime/retry.h"
 
@@ -10,6 +11,10 @@ namespace caldera::backup {
 namespace {
 
 const Counter kReadBytes("backup_read_bytes");
+
+constexpr Duration kProbeInterval = 5s;
+constexpr Duration kProbeTimeout = 5s;
+constexpr Duration kRepeatedProbeTimeout = 1s;  // For a shard whose last probe has failed.
 
 struct LoadedSnapshot {
   format::Backup description;
@@ -69,13 +74,12 @@ class ClusterSnapshot final : public SnapshotSource {
 
   Task<Result<std::vector<ComparedExtent>>> compare_blocks(BlockInterval blocks) override {
     co_await yield_to_loop();
-    const auto permit = co_await acquire_lookup_window(blocks);
-    co_return co_await limit_duration(snapshot_.view->compare_with(
-        base_ ? base_->view.get() : nullptr, blocks.first_block, blocks.end_block));
+    co_return co_await run_with_ancestor_probes(compare_with_base(blocks));
   }
 
   Task<Result<std::string>> read_blocks(std::vector<BlockInterval> extents) override {
-    CO_ASSIGN_OR_RETURN(const auto locations, co_await find_locations(extents));
+    CO_ASSIGN_OR_RETURN(const auto locations,
+                        co_await run_with_ancestor_probes(find_locations(extents)));
     CO_ASSIGN_OR_RETURN(std::string data,
                         co_await limit_duration(fetch_blocks(locations, extents)));
     kReadBytes.add(data.size());
@@ -99,6 +103,68 @@ class ClusterSnapshot final : public SnapshotSource {
                            readers_.timeout / 1s);
     }
     co_return *std::move(result);
+  }
+
+  // Fails if another shard, which has an ancestor of the snapshot's map, does not answer.
+  Task<Status> probe_ancestors() {
+    for (MapReference reference = snapshot_.reference; !reference.is_severed();) {
+      proto::LoadMapRequest request;
+      request.set_map(reference.map.value);
+      const Duration timeout = readers_.unavailable_shards.contains(reference.shard)
+                                   ? kRepeatedProbeTimeout
+                                   : kProbeTimeout;
+      const auto header = co_await run_until_deadline(
+          readers_.maps.io.cluster.call_shard(reference.shard, methods::kLoadMapHeader, request),
+          get_time() + timeout);
+      if (header) {
+        readers_.unavailable_shards.erase(reference.shard);
+      } else if (reference.shard != snapshot_.reference.shard) {
+        readers_.unavailable_shards.insert(reference.shard);
+        co_return make_error(ErrorCode::kUnavailable,
+                             "the snapshot inherits blocks from shard {}, which does not answer",
+                             reference.shard);
+      }
+      if (!header || !*header || !(*header)->has_parent()) {
+        break;
+      }
+      reference = from_proto((*header)->parent());
+    }
+    co_return Status();
+  }
+
+  // Returns only with an error.
+  Task<Status> monitor_ancestors() {
+    if (readers_.unavailable_shards.empty()) {
+      co_await sleep_for(kProbeInterval);
+    }
+    while (true) {
+      CO_RETURN_IF_ERROR(co_await probe_ancestors());
+      co_await sleep_for(kProbeInterval);
+    }
+  }
+
+  template <typename T>
+  Task<Result<T>> run_with_ancestor_probes(Task<Result<T>> lookup) {
+    std::optional<Result<T>> result;
+    std::optional<Status> probe_status;
+    TaskScope tasks;
+    tasks.spawn(store_result(std::move(lookup), result));
+    if (!result && readers_.probes_ancestors) {
+      tasks.spawn(store_result(monitor_ancestors(), probe_status));
+    }
+    while (!result && !probe_status) {
+      co_await tasks.wait_for_next();
+    }
+    if (result) {
+      co_return *std::move(result);
+    }
+    co_return std::unexpected(probe_status.value().error());
+  }
+
+  Task<Result<std::vector<ComparedExtent>>> compare_with_base(BlockInterval blocks) {
+    const auto permit = co_await acquire_lookup_window(blocks);
+    co_return co_await limit_duration(snapshot_.view->compare_with(
+        base_ ? base_->view.get() : nullptr, blocks.first_block, blocks.end_block));
   }
 
   Task<Semaphore::Permit> acquire_lookup_window(BlockInterval blocks) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "backup/region_index.h"
 #include "backup/snapshot_source.h"
@@ -18,6 +19,9 @@ struct SnapshotReaders {
   MapContext maps;
   Duration timeout;
   Semaphore lookup_window{4 * uint64_t{kRegionBlockCount}};  // Bounds the map entries in memory.
+  // Whether a lookup fails before `timeout` if the shard of one of the map's ancestors is down.
+  bool probes_ancestors = false;
+  std::set<ShardId> unavailable_shards;  // Those whose last probe has failed.
 };
 
 // Fails with kNotFound if `snapshot` does not exist.

@@ -48,7 +48,10 @@ struct OpenRepository {
 class BackupRunner {
  public:
   BackupRunner(ObjectIo& io, BackupAccess access)
-      : cluster_(io.cluster), access_(std::move(access)), readers_(io, kReadTimeout) {}
+      : cluster_(io.cluster), access_(std::move(access)), readers_(io, kReadTimeout) {
+    // A job that waits for another shard would keep its slot and its part of the lookup window.
+    readers_.probes_ancestors = true;
+  }
 
   Task<> run() {
     proto::PollBackupsRequest request;

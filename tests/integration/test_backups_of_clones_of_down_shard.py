@@ -4,8 +4,8 @@ import os
 
 from harness.client import Client, generate_data
 from harness.cluster import MIB
-from harness.known_issue import check_promise_within, expect_failure
 from harness.scenarios import SMALL_CLUSTER
+from harness.waiting import wait_until
 from test_s3_faults import REPOSITORY, server
 from test_scheduled_backups import configure_workers
 
@@ -14,7 +14,6 @@ __all__ = ["server"]  # A fixture.
 WORKER_SLOT_COUNT = 32
 
 
-@expect_failure("a job that waits for another shard keeps its slot")
 def test_independent_volume_gets_backups(start_cluster, server):
     cluster = start_cluster(**SMALL_CLUSTER | {"metadata_nodes": 11})
     workers = configure_workers(cluster, os.environ["CALDERA_S3_CONFIG"])
@@ -37,4 +36,4 @@ def test_independent_volume_gets_backups(start_cluster, server):
         result = cluster.run("backup", "list", REPOSITORY, "vm-own", expected_status=None)
         return result.stdout.count("vm-own@") >= 3
 
-    check_promise_within(50, has_backups, "vm-own has fewer than 3 backups")
+    wait_until(has_backups, "vm-own has 3 backups", 50)

@@ -1,6 +1,7 @@
 #include "storage/maintenance.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace caldera::storage {
 
@@ -16,7 +17,11 @@ Maintenance::Maintenance(FragmentStore& store, ClusterClient& cluster,
       may_lack_fragments_(may_lack_fragments),
       may_overlook_shards_(may_lack_fragments) {
   store_.set_observers({
-      .on_created = [this](const FragmentId& id) { sweeper_.track_new_fragment(id); },
+      .on_created =
+          [this](const FragmentId& id) {
+            sweeper_.track_new_fragment(id);
+            has_fragment_of_untracked_shard_ |= !reconcilers_.contains(id.shard);
+          },
       .on_damaged =
           [this](const FragmentId& id) {
             // A shard that is not tracked yet learns of the loss in its first pass.
@@ -63,6 +68,10 @@ Task<> Maintenance::track_existing_shards() {
 bool Maintenance::has_foreign_view() const {
   const std::string& uuid = cluster_.get_cluster_uuid();
   return !uuid.empty() && uuid != store_.get_identity().cluster_uuid;
+}
+
+bool Maintenance::take_view_request() {
+  return std::exchange(has_fragment_of_untracked_shard_, false) || has_foreign_view();
 }
 
 bool Maintenance::is_reconciled() const {

@@ -26,6 +26,9 @@ class Maintenance {
   // Whether the view is that of a cluster that has formed on blank metadata disks.
   bool has_foreign_view() const;
 
+  // Whether the view is foreign, or has lacked the shard of a new fragment since the last call.
+  bool take_view_request();
+
   // Whether every shard knows which of its fragments the node has found missing or damaged.
   bool is_reconciled() const;
 
@@ -46,6 +49,7 @@ class Maintenance {
   // Whether a shard without a Reconciler may reference a fragment that the node has lost.
   bool may_lack_fragments_;
   bool may_overlook_shards_;  // Until track_existing_shards() has finished.
+  bool has_fragment_of_untracked_shard_ = false;
   bool has_untracked_damage_ = false;
   Semaphore pass_slot_{1};
   std::map<ShardId, Reconciler> reconcilers_;

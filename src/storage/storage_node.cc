@@ -130,7 +130,7 @@ class ClusterMembership {
         registration.is_substitute() ? get_time() + kViewRefreshInterval : Instant::min();
     bool has_reported_reconciliation = false;
     for (;;) {
-      if (maintenance.has_foreign_view()) {
+      if (maintenance.take_view_request()) {
         std::ignore = co_await cluster_.refresh_view(get_time() + options_.heartbeat_interval);
       }
       maintenance.track_shards();

@@ -5,7 +5,6 @@ import time
 
 from harness.client import Client, generate_data
 from harness.cluster import KIB, MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER, get_outcome
 from soak.support import add_second_shard, run_shard_nodes
 
@@ -15,7 +14,6 @@ OVERWRITTEN_MIB = 400
 WRITE_TIMEOUT_SECONDS = 15  # ENOSPC follows after about 45 s.
 
 
-@expect_failure("storage nodes sweep no orphans of a shard that their view lacks")
 def test_overwrites_continue_in_a_new_shard_without_the_cluster_group(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER | {"storage_nodes": 12})
     data = generate_data(WRITE_SIZE, "overwrite")
@@ -26,7 +24,7 @@ def test_overwrites_continue_in_a_new_shard_without_the_cluster_group(start_clus
         cluster.run("volume", "move", "vm", "--shard", 2)
         client = Client(cluster.attach("vm"))
         client.write(0, generate_data(VOLUME_SIZE, "vm"))
-        time.sleep(3)  # Storage nodes refresh their views only every 10 s.
+        time.sleep(3)  # Less than the 10 s between the regular view refreshes of a storage node.
         cluster.kill_nodes("metadata-0", "metadata-1")
 
         for written_mib in range(OVERWRITTEN_MIB):
@@ -35,4 +33,4 @@ def test_overwrites_continue_in_a_new_shard_without_the_cluster_group(start_clus
             for cookie in cookies:
                 outcome = get_outcome(client, cookie, WRITE_TIMEOUT_SECONDS)
                 assert outcome in ("ok", "ENOSPC", "timeout")
-                check_promise(outcome == "ok", f"{outcome} after {written_mib} MiB of overwrites")
+                assert outcome == "ok", f"{outcome} after {written_mib} MiB of overwrites"

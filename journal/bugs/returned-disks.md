@@ -34,8 +34,8 @@ timeline yield to a quorum that has been confirmed in a later term. Raft would h
 | Ignore every unconfirmed leader | A stale replica that the leader needs after `declare-lost` would block the confirmation for good. |
 | Ignore it only if a quorum holds its entry | The model refuted it: the returning disk may replace one of that quorum. Voters that merely lag now count too. |
 
-The model has 3 replicas, 3 terms and 3 entries, in 3.6 million states. With 4 entries it passes in 21 million. It has no ordinary
-elections and no changes of members.
+The model for this fix had 3 replicas, 3 terms and 3 entries, in 3.6 million states. With 4 entries it passed in 21 million. It had no
+ordinary elections and no changes of members.
 
 **Cost.** After a restart under load, or during an unconfirmed history, a replica needs one more round trip before it answers a new leader or
 candidate. An emptied replica loads a checkpoint.
@@ -44,8 +44,8 @@ candidate. An emptied replica loads a checkpoint.
 
 - If a current disk is lost, fewer than a quorum return. The group then stays halted until `force-quorum`, but keeps the write.
 - A fork that has replayed the lost commit from the witnesses is confirmed, and its disks are the current ones from then on.
-- A leader that can commit only with a returned replica overwrites its last commands, as in any election. That needs `declare-lost`, vacancies, or a
-  member that does not answer for 0.3 s.
+- A leader that can commit only with a returned replica overwrites its last commands, as in any election. That needs `declare-lost`, a damaged disk, or a
+  voter that does not answer for 0.3 s. Vacancies have [their own rule](staged-return-with-vacancy.md).
 - A node of release 0.4.0 follows neither rule, and a shard needs format version 2.
 
 **Tests.** `ReturnedDisksTest` and `LastWriteTest`. `CurrentDisksMayReturnOneAtATime` now expects service from the fourth returned

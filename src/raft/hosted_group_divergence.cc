@@ -3,13 +3,49 @@
 // would let them overwrite the current disks when those return. Two rules prevent that:
 //
 // - A replica abandons such an unconfirmed fork if a quorum holds one entry that contradicts it.
-// - A smaller number of returned replicas ignore the fork's leader until it is confirmed.
+// - A smaller number of returned replicas ignore the fork's leader until it is confirmed. They
+// accept
+//   a leader that needs them only if a quorum of its voters may lack their entry.
 //
 // tests/model/returned_disks.pml checks both.
+#include <ranges>
+#include <set>
+
 #include "raft/hosted_group.h"
 #include "raft/report_comparison.h"
 
 namespace caldera::raft {
+namespace {
+
+bool has_voter(const proto::Configuration& configuration, const proto::ReplicaReport& replica) {
+  return std::ranges::any_of(configuration.members(), [&](const proto::Member& member) {
+    return is_voter(member) && member.replica_id() == replica.hard_state().replica_id();
+  });
+}
+
+// Whether so many voters hold the entry of `own` that `leader` contradicts that the others form no
+// quorum. Only voters without that entry can have elected a leader that lacks it, so some of them
+// ran on old disks. A voter that is missing from `reports` may lack the entry.
+bool intersects_every_quorum(const proto::ReplicaReport& own, const proto::ReplicaReport& leader,
+                             const std::map<std::string, proto::ReplicaReport>& reports) {
+  const std::optional<DivergentEntry> entry = find_divergent_entry(own, leader);
+  // An uncommitted configuration may omit a voter of that election.
+  if (!entry || leader.configuration_index() > std::max(leader.commit_index(), entry->index - 1)) {
+    return false;
+  }
+  const proto::Configuration& configuration = leader.configuration();
+  std::set<uint64_t> holder_ids;
+  const auto add_holder = [&](const proto::ReplicaReport& replica) {
+    if (has_voter(configuration, replica) && find_divergent_entry(replica, leader) == entry) {
+      holder_ids.insert(replica.hard_state().replica_id());
+    }
+  };
+  add_holder(own);
+  std::ranges::for_each(reports | std::views::values, add_holder);
+  return count_voters(configuration) < holder_ids.size() + get_quorum_size(configuration);
+}
+
+}  // namespace
 
 ConfirmedIndexes HostedGroup::predict_confirmed_indexes() const {
   const Log& log = replica_.get_state().log;
@@ -125,14 +161,14 @@ Task<bool> HostedGroup::resolve_divergence(const Message& message,
     start_fork_abandonment();
     co_return false;
   }
-  // Only a leader that has a quorum without this replica can become confirmed without it.
+  // A leader that has a quorum without this replica can become confirmed without it. Any other one
+  // can commit nothing while it is ignored, which requires evidence of old disks.
   const size_t voter_count = std::ranges::count_if(members, [&](const proto::ReplicaReport& other) {
-    return !find_divergent_entry(sender, other) &&
-           std::ranges::any_of(sender.configuration().members(), [&](const proto::Member& member) {
-             return is_voter(member) && member.replica_id() == other.hard_state().replica_id();
-           });
+    return !find_divergent_entry(sender, other) && has_voter(sender.configuration(), other);
   });
-  if (voter_count >= quorum_size && overwrites_command()) {
+  if (overwrites_command() &&
+      (voter_count >= quorum_size ||
+       intersects_every_quorum(own, sender, get_divergence_checks().reports))) {
     get_divergence_checks().ignored_leader = get_leader_key(message);
     co_return false;
   }

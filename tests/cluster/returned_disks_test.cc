@@ -19,18 +19,30 @@ class ReturnedDisksTest : public MetadataLossFixture {
     }
   }
 
-  // Restarts all metadata nodes, the first `count` of them on `images`.
+  void vacate_members(size_t count) {
+    voter_count_ = kMetadataNodeCount - count;
+    if (count != 0) {
+      stop_metadata_nodes(voter_count_);
+      run_for(30s);
+    }
+  }
+
+  // Restarts all metadata nodes that are not vacated, the first `count` of them on `images`.
   void mount_disks(const Images& images, size_t count) {
     restart_nodes(NodeRole::kMetadata,
                   {images.begin(), images.begin() + static_cast<ptrdiff_t>(count)});
+    stop_metadata_nodes(voter_count_);
   }
 
   // Only the first 4 nodes store an acknowledged write of 'c', and all stop after `delay`. These 4
-  // then run on older disks. Returns their current ones.
-  Images fork_without_last_write(Duration delay, bool has_witnesses = true) {
+  // then run on older disks. Returns their current ones. The last `vacancy_count` nodes are vacated
+  // before the older disks are copied, and stay down.
+  Images fork_without_last_write(Duration delay, bool has_witnesses = true,
+                                 size_t vacancy_count = 0) {
     start_cluster();
     nbd::Client& client = connect(volume_uri);
     EXPECT_TRUE(write_block(client, 0, 'a'));
+    vacate_members(vacancy_count);
     run_for(1s);
     const Images old_images = save_images();
     EXPECT_TRUE(write_block(client, 0, 'b'));
@@ -56,6 +68,8 @@ class ReturnedDisksTest : public MetadataLossFixture {
     ASSERT_THAT(get_status().problems, testing::IsEmpty());
     EXPECT_EQ(read_block(connect(volume_uri), 0), make_block(value));
   }
+
+  size_t voter_count_ = kMetadataNodeCount;
 };
 
 // The parameter is the time from the last write to the power loss.
@@ -102,6 +116,51 @@ TEST_F(ReturnedDisksTest, APowerLossWithoutOldDisksEmptiesNoReplica) {
   }
   expect_block('a');
   EXPECT_EQ(get_counter("log.raft_fork_abandoned"), 0);
+}
+
+// The parameters are the number of vacated members, the number of disks that return together, and
+// whether the storage nodes run during the fork.
+class VacancyTest : public ReturnedDisksTest,
+                    public testing::WithParamInterface<std::tuple<size_t, size_t, bool>> {};
+
+INSTANTIATE_TEST_SUITE_P(Stages, VacancyTest,
+                         testing::Combine(testing::Values(1, 2, 3), testing::Values(1, 2),
+                                          testing::Bool()));
+
+TEST_P(VacancyTest, LastWriteSurvivesAReturnInStages) {
+  const auto [vacancy_count, stage_size, has_witnesses] = GetParam();
+  const Images current_images = fork_without_last_write(20ms, has_witnesses, vacancy_count);
+  for (size_t index = 0; index < kQuorumSize; ++index) {
+    replace_metadata_disk(index, current_images);
+    if ((index + 1) % stage_size == 0) {
+      mount_disks({}, 0);
+      run_for(10s);
+    }
+  }
+  restart_nodes(NodeRole::kMetadata);
+  restart_nodes(NodeRole::kStorage);
+  expect_block('c');
+}
+
+// The parameter is the number of vacated members.
+class VacancyPowerLossTest : public ReturnedDisksTest,
+                             public testing::WithParamInterface<size_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Vacancies, VacancyPowerLossTest, testing::Values(1, 2, 3));
+
+TEST_P(VacancyPowerLossTest, RecoversWithoutAnOperator) {
+  start_cluster();
+  nbd::Client& client = connect(volume_uri);
+  vacate_members(GetParam());
+  for (int delay = 0; delay < 20; ++delay) {
+    const Reply& reply = start_request(client, nbd::Command::kWrite, 0, kBlockSize, 'a');
+    run_for(delay * 100us);
+    mount_disks({}, 0);
+    run_for(delay * 10ms);
+    mount_disks({}, 0);
+    ASSERT_TRUE(wait_for_reply(reply));
+  }
+  EXPECT_EQ(read_block(client, 0), make_block('a'));
 }
 
 // The fork commits that proposal, which the current disks have replaced.

@@ -6,9 +6,12 @@
 //   NO_QUORUM_PROOF        one contradicting log makes a replica abandon its fork
 //   NO_CONFIRMATION_CHECK  a replica also abandons entries that may have been acknowledged
 //   NO_IGNORED_LEADER      a returned replica accepts the entries of an unconfirmed leader
+//   NO_HOLDER_COUNT        it accepts them whenever that leader needs it for a quorum
+//   NO_NEEDED_LEADER       it never accepts them, which blocks a group without old disks
 //
 // Any replicas of one group start on copies of their disks, and later on the current disks again,
-// at once or one at a time. Every election is a recovery election, and every term is unique. The
+// at once or one at a time. From then on, every election is a recovery election. Before the copies
+// are made, replica 2 may be declared lost, and then vacated. Every term is unique. The
 // witnesses confirm exactly the logs that have each acknowledged command: metadata_rollback.pml
 // covers them. The commit index of a fork's first leader counts as 0, which abandons the most.
 
@@ -34,6 +37,8 @@ bool is_substituted[REPLICA_COUNT];
 bool has_copies;
 bool has_mounted_copies;
 bool had_partial_return;
+bool is_lost;     // Replica 2 no longer answers.
+bool is_vacated;  // It is no voter either.
 byte term;
 byte leader = NONE;
 bool is_confirmed;
@@ -45,7 +50,7 @@ byte acknowledged_entry;
 // Valid within one step.
 hidden byte i, j, count, value;
 hidden byte divergent_index, other_index, confirmed_index, other_confirmed_index;
-hidden byte must_abandon;
+hidden byte must_abandon, must_ignore;
 
 #define LAST(r) disks[r].entries[disks[r].length]
 #define RANK(r) (TERM(LAST(r)) * (MAX_LENGTH + 1) + disks[r].length)
@@ -54,9 +59,13 @@ hidden byte must_abandon;
 #define IS_SUBSTITUTED(r) is_substituted[r]
 #define HOLDS_ACKNOWLEDGED(r) HOLDS(r, acknowledged_index, acknowledged_entry)
 #define CURRENT_HOLDS_ACKNOWLEDGED(r) HOLDS_ACKNOWLEDGED(r + REPLICA_COUNT * is_substituted[r])
-#define HOLDS_LEADER_LOG(r) HOLDS(r, disks[leader].length, LAST(leader))
-#define FOLLOWS_LEADER(r) HOLDS(leader, disks[r].length, LAST(r))
-#define IS_OUTRANKED(r) (RANK(r) > RANK(_pid))
+#define IS_RUNNING(r) (r != 2 || !is_lost)
+#define HOLDS_LEADER_LOG(r) (IS_RUNNING(r) && HOLDS(r, disks[leader].length, LAST(leader)))
+#define FOLLOWS_LEADER(r) (IS_RUNNING(r) && HOLDS(leader, disks[r].length, LAST(r)))
+#define HOLDS_DIVERGENT_ENTRY(r) \
+  (IS_RUNNING(r) && HOLDS(r, divergent_index, disks[_pid].entries[divergent_index]))
+#define GRANTS_VOTE(r) (IS_RUNNING(r) && RANK(r) <= RANK(_pid))
+#define REQUIRED_VOTE_COUNT (has_mounted_copies -> COUNT(IS_RUNNING) : QUORUM_SIZE)
 
 inline copy_disk(target, source) {
   for (j : 1 .. MAX_LENGTH) { disks[target].entries[j] = disks[source].entries[j] }
@@ -123,7 +132,8 @@ inline check_fork() {
     find_divergent_index(i, other_index);
     find_confirmed_index(i, other_confirmed_index);
     if
-    :: other_index != 0 && (disks[_pid].commit_index >= other_index || RANK(_pid) > RANK(i)) &&
+    :: IS_RUNNING(i) && other_index != 0 &&
+       (disks[_pid].commit_index >= other_index || RANK(_pid) > RANK(i)) &&
 #ifndef NO_CONFIRMATION_CHECK
        !IS_COMMAND(LAST(_pid)) &&
        (confirmed_index < other_index ||
@@ -146,6 +156,20 @@ inline check_fork() {
 #endif
 }
 
+inline check_leader() {
+  must_ignore = divergent_index > disks[_pid].commit_index && divergent_index <= confirmed_index &&
+                !is_confirmed && other_confirmed_index < divergent_index;
+#if defined(NO_IGNORED_LEADER)
+  must_ignore = false
+#elif defined(NO_HOLDER_COUNT)
+  must_ignore = must_ignore && COUNT(FOLLOWS_LEADER) >= QUORUM_SIZE
+#elif !defined(NO_NEEDED_LEADER)
+  must_ignore = must_ignore &&
+                (COUNT(FOLLOWS_LEADER) >= QUORUM_SIZE ||
+                 REPLICA_COUNT - is_vacated - COUNT(HOLDS_DIVERGENT_ENTRY) < QUORUM_SIZE)
+#endif
+}
+
 inline abandon_fork() {
   // Without any exchanged disk, no replica may lose a committed entry.
   assert(has_mounted_copies || disks[_pid].commit_index < divergent_index);
@@ -162,7 +186,8 @@ end:
   do
   // Has the report of every voter before it wins.
   :: d_step {
-       leader == NONE && term < MAX_TERM && COUNT(IS_OUTRANKED) == 0 ->
+       leader == NONE && term < MAX_TERM && IS_RUNNING(_pid) &&
+       COUNT(GRANTS_VOTE) >= REQUIRED_VOTE_COUNT ->
        check_fork();
        if
        :: must_abandon -> abandon_fork()
@@ -178,20 +203,18 @@ end:
      }
   // Receives the leader's log.
   :: d_step {
-       leader != NONE && leader != _pid ->
+       leader != NONE && leader != _pid && IS_RUNNING(_pid) ->
        check_fork();
        if
        :: must_abandon -> abandon_fork()
        :: else ->
           find_divergent_index(leader, divergent_index);
           find_confirmed_index(leader, other_confirmed_index);
+          check_leader();
           if
           :: divergent_index != 0 && divergent_index <= disks[_pid].commit_index -> end_term()
-#ifndef NO_IGNORED_LEADER
-          :: divergent_index > disks[_pid].commit_index && divergent_index <= confirmed_index &&
-             !is_confirmed && other_confirmed_index < divergent_index &&
-             COUNT(FOLLOWS_LEADER) >= QUORUM_SIZE
-#endif
+          // Without any exchanged disk, no replica may ignore a leader that needs it.
+          :: must_ignore -> assert(has_mounted_copies || COUNT(FOLLOWS_LEADER) >= QUORUM_SIZE)
           :: else -> copy_disk(_pid, leader)
           fi
        fi;
@@ -253,15 +276,20 @@ active proctype run_operator() {
 end:
   do
   :: d_step { leader != NONE -> end_term() }
+  :: d_step { !has_copies && !is_lost && leader != 2 -> is_lost = true }
   :: d_step {
-       !has_copies ->
+       is_lost && !is_vacated && leader != NONE && COUNT(HOLDS_LEADER_LOG) >= QUORUM_SIZE ->
+       is_vacated = true
+     }
+  :: d_step {
+       !has_copies && is_lost == is_vacated ->
        has_copies = true;
        for (i : 0 .. REPLICA_COUNT - 1) { copy_disk(i + REPLICA_COUNT, i) }
        skip
      }
   // The replicas are symmetric.
   :: d_step { has_copies && !has_mounted_copies -> mount_copies(3) }
-  :: d_step { has_copies && !has_mounted_copies -> mount_copies(7) }
+  :: d_step { has_copies && !has_mounted_copies && !is_lost -> mount_copies(7) }
   :: d_step {
        COUNT(IS_SUBSTITUTED) != 0 ->
        for (i : 0 .. REPLICA_COUNT - 1) {

@@ -9,7 +9,6 @@ import pytest
 from harness.client import BLOCK_SIZE, Client
 from harness.cluster import MIB
 from harness.disk_copies import copy_disks
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER, can_read
 from harness.waiting import wait_until
 
@@ -19,8 +18,7 @@ VOTER_NAMES = ["metadata-0", "metadata-1"]
 
 @pytest.mark.parametrize("stages", [
     pytest.param([VOTER_NAMES], id="at_once"),
-    pytest.param([VOTER_NAMES[:1], VOTER_NAMES[1:]], id="one_at_a_time", marks=expect_failure(
-        "an unconfirmed leader overwrites each returned disk that it needs for a quorum"))])
+    pytest.param([VOTER_NAMES[:1], VOTER_NAMES[1:]], id="one_at_a_time")])
 def test_returned_disks_keep_the_last_write(start_cluster, stages):
     cluster = start_cluster(**SMALL_CLUSTER)
     disk_paths = {name: cluster.directory / name / "disk" for name in VOTER_NAMES}
@@ -49,10 +47,7 @@ def test_returned_disks_keep_the_last_write(start_cluster, stages):
         for name in names:
             disk_paths[name].with_suffix(".current").rename(disk_paths[name])
         cluster.start_nodes(*VOTER_NAMES)
-        is_readable = can_read(uri, 6)
+        can_read(uri, 6)  # Gives a leader on an old disk the time to overwrite the returned one.
 
-    if not is_readable:
-        cluster.run("metadata", "force-quorum", "--yes")
-        uri = cluster.attach("vm", "--force")
-    check_promise(Client(uri).read(0, BLOCK_SIZE) == b"b" * BLOCK_SIZE,
-                  "both current disks have returned, but the acknowledged write is lost")
+    wait_until(lambda: can_read(uri, 6), "the current disks serve the volume")
+    assert Client(uri).read(0, BLOCK_SIZE) == b"b" * BLOCK_SIZE

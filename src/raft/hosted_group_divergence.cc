@@ -4,8 +4,7 @@
 //
 // - A replica abandons such an unconfirmed fork if a quorum holds one entry that contradicts it.
 // - A smaller number of returned replicas ignore the fork's leader until it is confirmed. They
-// accept
-//   a leader that needs them only if a quorum of its voters may lack their entry.
+//   accept a leader that needs them only if a quorum of its voters may lack their entry.
 //
 // tests/model/returned_disks.pml checks both.
 #include <ranges>

@@ -1,0 +1,12 @@
+# A volume whose owner uses TLS gets plaintext URIs
+
+**Found by** a model that tested the fix in [gateway-of-the-uri.md](gateway-of-the-uri.md).
+
+**Symptom.** A volume's gateway restarted with `nbd_tls = "required"` while the volume had an owner, and a handover gave the lock to a guest with an `nbds://` URI.
+Another gateway was still plaintext. After the removal of the first gateway, an attach printed an `nbd://` URI without a notice.
+The same happened after that gateway's restart, because the relay of the fenced guest opened the volume at the plaintext one. The owner's writes then waited for about 10 s.
+
+**Cause.** `update_default_group` keeps the plaintext group while there is an active owner, even one that has connected with TLS.
+`select_replacement_gateway` and `select_uri_gateway` then select a member of that group.
+
+**Status.** Open. The test is `known_issues/test_plaintext_default_group.py`.

@@ -136,6 +136,8 @@ def test_import_continues_after_a_gateway_restart(cluster: Cluster,
                                                   scratch_directory: Path) -> None:
     source, copy = scratch_directory / "source.raw", scratch_directory / "copy.raw"
     source.write_bytes(os.urandom(MIB))
+    # The other 10 hosts suffice for the attach, but not for a write.
+    paused_names = cluster.get_node_names("storage")[:4]
 
     def kill_holder() -> str:
         # Until it has connected, an import would move to another gateway.
@@ -147,11 +149,11 @@ def test_import_continues_after_a_gateway_restart(cluster: Cluster,
             lambda: next((volume["holder"] for volume in cluster.run_json("volume", "list")), None),
             "a gateway has opened the volume")
         cluster.kill_nodes(gateway)
-        cluster.resume_nodes(*cluster.get_node_names("storage"))
+        cluster.resume_nodes(*paused_names)
         return gateway
 
     with ThreadPoolExecutor() as executor:
-        cluster.pause_nodes(*cluster.get_node_names("storage"))
+        cluster.pause_nodes(*paused_names)
         transfer = executor.submit(cluster.run, "volume", "import", source, "vm", "--timeout", 20,
                                    expected_status=1)
         gateway = kill_holder()
@@ -159,7 +161,7 @@ def test_import_continues_after_a_gateway_restart(cluster: Cluster,
         assert cluster.run_json("volume", "list") == []
         cluster.start_nodes(gateway)
 
-        cluster.pause_nodes(*cluster.get_node_names("storage"))
+        cluster.pause_nodes(*paused_names)
         transfer = executor.submit(cluster.run, "volume", "import", source, "vm")
         cluster.start_nodes(kill_holder())
         transfer.result()

@@ -16,7 +16,7 @@ group: once all have left, it is the only one that the older URIs can use.
 
 **What remains.** A plain URI carries one address, so `attach | ssh HOST caldera relay add` needs `--failover-address` on a host that knows
 no other gateway. `node remove` still asks for `--force` if an attached volume is not open elsewhere, because the cluster cannot tell
-whether its clients have relays. After a change of `nbd_tls`, a volume joins the new default group only at an open without an active owner.
+whether its clients have relays. After a change of `nbd_tls`, a volume joins the new default group only at an open with TLS or without an active owner.
 A relay checks for the revocation of its URIs only at their address, so after that gateway's removal it stays until `relay remove`.
 
 **Cost.** The first three need format 5. After a removal, a host

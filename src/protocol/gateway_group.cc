@@ -16,7 +16,7 @@ std::string get_default_group(std::string_view nbd_address, std::string_view rpc
       (is_host_local_address(nbd_address) && !is_host_local_address(rpc_address))) {
     return {};
   }
-  return requires_tls ? "(default with TLS)" : "(default)";
+  return std::string(requires_tls ? kDefaultTlsGroup : "(default)");
 }
 
 std::string get_failover_group(const proto::ServiceHeartbeatRequest& gateway) {

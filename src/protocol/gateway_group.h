@@ -10,6 +10,8 @@ namespace proto {
 class ServiceHeartbeatRequest;
 }
 
+inline constexpr std::string_view kDefaultTlsGroup = "(default with TLS)";
+
 // Whether `address` is a Unix socket or a loopback address.
 bool is_host_local_address(std::string_view address);
 

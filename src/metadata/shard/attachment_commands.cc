@@ -90,13 +90,15 @@ bool assign_gateway(const proto::AttachRequest::Item& item, AttachmentState& att
 }
 
 // `group` is that of the attachment's gateway, which has opened it. From format version 5, an
-// active owner keeps its group, because its URI works with only one of the two TLS modes.
+// active owner keeps its group, because its URI works with only one of the two TLS modes. An open
+// with TLS always applies, so that no later attach returns a plaintext URI.
 void update_default_group(FormatVersion version, const std::string& group,
                           AttachmentState& attachment) {
   if (version < kFormatVersion5) {
     attachment.default_group = is_default_group(group) ? group : "";
   } else if (is_default_group(group) &&
-             (attachment.default_group.empty() || !attachment.find_active_owner())) {
+             (group == kDefaultTlsGroup || attachment.default_group.empty() ||
+              !attachment.find_active_owner())) {
     attachment.default_group = group;
   }
 }

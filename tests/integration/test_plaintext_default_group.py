@@ -6,16 +6,12 @@ import pytest
 
 from harness.client import Client
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER, reconfigure_nodes
 from harness.waiting import wait_until
 from test_hypervisor_settings import attach_through_relay
 
 
-@pytest.mark.parametrize("has_owner", [
-    False,
-    pytest.param(True, marks=expect_failure("the attachment keeps its plaintext default group",
-                                            is_strict=True))])
+@pytest.mark.parametrize("has_owner", [False, True])
 def test_no_plaintext_uri_after_the_removal_of_the_tls_gateway(start_cluster, relay_directory,
                                                                has_owner):
     cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
@@ -43,4 +39,4 @@ def test_no_plaintext_uri_after_the_removal_of_the_tls_gateway(start_cluster, re
         assert "needs a running gateway" in result.stderr
     else:
         uri = json.loads(result.stdout)[0]["uri"]
-        check_promise(uri.startswith("nbds:"), f"the new URI is {uri}")
+        assert uri.startswith("nbds:")

@@ -6,6 +6,7 @@ held a write. A was declared lost, and C's catch-up was interrupted. Then all th
 **Cause.** B wins with a replacement, and appends an entry at the index of A's. `intersects_every_quorum` assumes that only voters elect, so A takes B for a leader on old disks
 and ignores it. B wins each election, and needs A.
 
-**Open.** The rule stays, because the bug that it fixed loses an acknowledged write, and this one only waits. A fix needs a durable mark of an election with replacements.
+**Open.** The rule stays, because the bug that it fixed loses an acknowledged write, and this one only waits. Stopping A and declaring it lost again restored service in one run, and `force-quorum` was refused.
+A fix needs a durable mark of an election with replacements.
 
 **Test.** `known_issues/test_return_after_declare_lost.py`.

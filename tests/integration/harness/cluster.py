@@ -1,11 +1,14 @@
 """A cluster of real processes, controlled through `caldera dev` and signals."""
 
+import contextlib
 import json
 import os
 import re
 import signal
+import socket
 import subprocess
 import tomllib
+import weakref
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -23,6 +26,19 @@ TIB = 1 << 40
 
 # Options of `caldera dev up`. The small buffer makes destaging and compaction run in every test.
 DEFAULT_OPTIONS = {"disk_size": "96M", "write_buffer": "16M", "gateway_threads": 2}
+
+RESERVATION_PORT = 7399  # See src/cli/dev/loopback.cc.
+
+
+def reserve_subnet(storage_config: str) -> socket.socket:
+    """Keeps `dev up` from selecting a cluster's subnet until the returned socket is closed.
+
+    `storage_config` is the configuration of its node storage-0.
+    """
+    reservation = socket.socket()
+    with contextlib.suppress(OSError):  # Another socket holds the reservation.
+        reservation.bind((tomllib.loads(storage_config)["source_host"], RESERVATION_PORT))
+    return reservation
 
 
 def is_stopped(pid: int) -> bool:
@@ -68,8 +84,14 @@ class Cluster:
         return run_caldera("dev", *arguments, "--dir", self.directory, binary=self.binary).stdout
 
     def start_all(self, **options: object) -> None:
-        """Runs `dev up`. storage_nodes=10 stands for --storage-nodes=10."""
+        """Runs `dev up`. storage_nodes=10 stands for --storage-nodes=10.
+
+        The subnet stays reserved while this object exists, because `dev up` in another test would
+        consider it free whenever all nodes are stopped.
+        """
         self.run_dev("up", *(f"--{key.replace('_', '-')}={options[key]}" for key in options))
+        reservation = reserve_subnet((self.directory / "config/storage-0.toml").read_text())
+        weakref.finalize(self, reservation.close)
 
     def stop_all(self) -> None:
         self.run_dev("down")

@@ -4,7 +4,6 @@ Run it from tests/integration. CALDERA_BINARY is that release's executable, besi
     /usr/bin/python3 -m harness.stored_state
 """
 
-import contextlib
 import json
 import os
 import random
@@ -18,7 +17,7 @@ from typing import Any
 
 from harness.api import ApiClient
 from harness.client import Client
-from harness.cluster import BINARY, MIB, REPOSITORY_DIRECTORY, Cluster, run_caldera
+from harness.cluster import BINARY, MIB, REPOSITORY_DIRECTORY, Cluster, reserve_subnet, run_caldera
 from harness.metadata_node import run_extra_metadata_node
 from harness.s3_server import Bucket, run_s3_server
 from harness.sparse_contents import CONTENTS_SIZE, VOLUME_SIZE, compute_digest, modify_regions
@@ -26,7 +25,6 @@ from harness.waiting import wait_until
 
 FIXTURE_DIRECTORY = REPOSITORY_DIRECTORY / "tests/integration/stored_state"
 MAX_ARCHIVE_BYTES = 3_000_000
-RESERVATION_PORT = 7399  # See src/cli/dev/loopback.cc.
 
 CLUSTER_OPTIONS = {"storage_nodes": 13, "metadata_nodes": 3, "shards": 2, "gateways": 1,
                    "workers": 1, "gateway_threads": 1, "disk_size": "64M", "write_buffer": "4M"}
@@ -318,13 +316,9 @@ def write_archive(cluster: Cluster, archive_path: Path) -> None:
 
 def reserve_fixture_subnet(archive_path: Path) -> socket.socket:
     """Keeps `dev up` from giving the fixture's addresses to a new cluster, until it is closed."""
-    config = tomllib.loads(subprocess.check_output(
+    return reserve_subnet(subprocess.check_output(
         ["tar", "--extract", "--to-stdout", "--occurrence", "--file", archive_path, "--wildcards",
          "*config/storage-0.toml"], text=True))
-    reservation = socket.socket()
-    with contextlib.suppress(OSError):  # Another run of the tests holds it.
-        reservation.bind((config["source_host"], RESERVATION_PORT))
-    return reservation
 
 
 def extract_fixture(release: str, directory: Path) -> dict[str, Any]:

@@ -137,7 +137,8 @@ def test_import_continues_after_a_gateway_restart(cluster: Cluster,
     source, copy = scratch_directory / "source.raw", scratch_directory / "copy.raw"
     source.write_bytes(os.urandom(MIB))
     # The other 10 hosts suffice for the attach, but not for a write.
-    paused_names = cluster.get_node_names("storage")[:4]
+    storage_names = cluster.get_node_names("storage")
+    paused_names = storage_names[:4]
 
     def kill_holder() -> str:
         # Until it has connected, an import would move to another gateway.
@@ -148,8 +149,9 @@ def test_import_continues_after_a_gateway_restart(cluster: Cluster,
         gateway = wait_until(
             lambda: next((volume["holder"] for volume in cluster.run_json("volume", "list")), None),
             "a gateway has opened the volume")
+        cluster.pause_nodes(*storage_names)
         cluster.kill_nodes(gateway)
-        cluster.resume_nodes(*paused_names)
+        cluster.resume_nodes(*storage_names)
         return gateway
 
     with ThreadPoolExecutor() as executor:

@@ -56,7 +56,10 @@ def test_domain_element_opens_its_own_volume_after_the_renumbering(scratch_direc
             assert not can_read(original_uri, TIMEOUT_SECONDS)
             assert guest.read(0, 4) == b"copy"
             guest.disconnect()
-        wait_until(lambda: attach_for_libvirt(new, "vm") == original_uri, "vm has its link")
+            wait_until(lambda: not any(client["is_owner"] for client
+                                       in new.get_clients("vm.recovered-1").values()),
+                       "the relay has stored the close, and released the guest")
+        assert attach_for_libvirt(new, "vm") == original_uri
         assert Client(copy_uri).read(0, 4) == b"copy"
         data = Client(original_uri).read(0, 4)
 

@@ -8,42 +8,35 @@
 #include "management/names.h"
 #include "management/parity_check.h"
 #include "management/requests.h"
-#include "runtime/semaphore.h"
 
 namespace caldera::management {
 namespace {
 
-// Bounds the memory of a check, which holds the inventories of this many nodes.
-constexpr size_t kConcurrentNodeCount = 32;
+using ReferencesByNode = std::map<NodeId, NodeReferences>;
 
-Task<Status> run_with_permit(Semaphore& semaphore, Task<Status> task) {
-  const Semaphore::Permit permit = co_await semaphore.acquire();
-  co_return co_await task;
-}
-
-using ShardsByNode = std::map<NodeId, std::vector<ShardId>>;
-
-Task<Status> add_referenced_nodes(Context context, ShardId shard, ShardsByNode& shards) {
+Task<Status> add_referenced_nodes(Context context, ShardId shard, ReferencesByNode& nodes) {
   proto::GetShardStatisticsRequest request;
   request.set_skips_maps(true);
   CO_ASSIGN_OR_RETURN(const auto statistics,
                       co_await call_shard(context, shard, methods::kGetShardStatistics, request));
   for (const auto& references : statistics.nodes()) {
-    shards[NodeId(references.node())].push_back(shard);
+    NodeReferences& node = nodes[NodeId(references.node())];
+    node.shards.push_back(shard);
+    node.fragment_count += references.fragment_count();
   }
   co_return Status();
 }
 
 Task<Status> check_inventories(Context context, CheckOptions options, CheckReport& report,
                                InventoryDefects& defects) {
-  ShardsByNode shards;
+  ReferencesByNode nodes;
   CO_RETURN_IF_ERROR(co_await run_for_each_shard(
-      context, [&](ShardId shard) { return add_referenced_nodes(context, shard, shards); }));
-  Semaphore semaphore(kConcurrentNodeCount);
+      context, [&](ShardId shard) { return add_referenced_nodes(context, shard, nodes); }));
+  Semaphore memory_budget(kMaxListedFragmentCount);
   std::vector<Task<Status>> tasks;
   for (const auto& [id, node] : context.cluster.get_storage_nodes()) {
-    tasks.push_back(run_with_permit(
-        semaphore, check_node_inventory(context, id, shards[id], options, report, defects)));
+    tasks.push_back(
+        check_node_inventory(context, id, nodes[id], options, memory_budget, report, defects));
   }
   co_return co_await run_all(std::move(tasks));
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "management/requests.h"
 #include "protocol/shard_methods.h"
@@ -18,6 +19,8 @@ constexpr Duration kNodeRetryDelay = 200ms;
 constexpr Duration kListTimeout = 3s;
 constexpr Duration kVerifyTimeout = 60s;
 constexpr size_t kVerifyBatchSize = 64;
+// Bounds the listings that wait in a shard, which answers one page at a time.
+constexpr uint64_t kMaxConcurrentNodeCount = 128;
 
 template <Record T>
 Status append_records(std::vector<T>& records, std::string_view bytes) {
@@ -39,17 +42,34 @@ size_t count_listed(const Fragments& fragments, const FragmentLengths& list) {
 
 class InventoryCheck {
  public:
-  InventoryCheck(Context context, const proto::StorageNodeInfo& node, std::vector<ShardId> shards,
+  InventoryCheck(Context context, const proto::StorageNodeInfo& node, NodeReferences references,
                  CheckOptions options, CheckReport& report, InventoryDefects& defects)
       : context_(context),
         node_(node),
-        shards_(std::move(shards)),
+        references_(std::move(references)),
         options_(options),
         report_(report),
         defects_(defects) {}
 
-  Task<Status> run() {
-    CO_ASSIGN_OR_RETURN(const FragmentLengths references, co_await list_references());
+  Task<Status> run(Semaphore& memory_budget) {
+    const uint64_t unit_count =
+        std::max(references_.fragment_count, kMaxListedFragmentCount / kMaxConcurrentNodeCount);
+    Semaphore::Permit permit = co_await memory_budget.acquire(unit_count);
+    CO_RETURN_IF_ERROR(co_await compare_inventory());
+    if (!garbage_.empty()) {
+      permit.reset();
+      co_await sleep_for(options_.orphan_delay);
+      permit = co_await memory_budget.acquire(unit_count);
+      const FragmentLengths remaining = co_await list_inventory();
+      report_.orphan_fragment_count += count_listed(garbage_, remaining);
+    }
+    co_return Status();
+  }
+
+ private:
+  Task<Status> compare_inventory() {
+    CO_ASSIGN_OR_RETURN(const FragmentLengths references,
+                        co_await list_references(references_.shards));
     report_.referenced_fragment_count += references.size();
     const FragmentLengths inventory = co_await list_inventory();
     Fragments present;
@@ -66,11 +86,14 @@ class InventoryCheck {
       std::ranges::copy_if(present, std::back_inserter(damaged),
                            [&](const FragmentId& id) { return known_damage_.contains(id); });
     }
-    CO_RETURN_IF_ERROR(co_await report_confirmed_losses(absent, damaged));
-    co_return co_await report_orphans(inventory, references);
+    std::vector<Task<Status>> tasks;
+    tasks.push_back(report_confirmed_losses(absent, damaged));
+    for (auto& [shard, fragments] : group_unreferenced_fragments(inventory, references)) {
+      tasks.push_back(add_garbage(shard, std::move(fragments)));
+    }
+    co_return co_await run_all(std::move(tasks));
   }
 
- private:
   Task<Status> list_shard_references(ShardId shard, FragmentLengths& references) {
     RetryOptions options = context_.get_retry_options();
     options.attempt_timeout = methods::kListReferencesTimeout;
@@ -85,11 +108,11 @@ class InventoryCheck {
     co_return Status();
   }
 
-  Task<Result<FragmentLengths>> list_references() {
+  Task<Result<FragmentLengths>> list_references(std::vector<ShardId> shards) {
     FragmentLengths references;
     std::vector<Task<Status>> listings;
-    listings.reserve(shards_.size());
-    for (const ShardId shard : shards_) {
+    listings.reserve(shards.size());
+    for (const ShardId shard : shards) {
       listings.push_back(list_shard_references(shard, references));
     }
     CO_RETURN_IF_ERROR(co_await run_all(std::move(listings)));
@@ -148,7 +171,6 @@ class InventoryCheck {
 
   // Damage needs no confirmation, and a repair may already have replaced the fragment.
   Task<Status> report_confirmed_losses(const Fragments& absent, const Fragments& damaged) {
-    defects_.node_count += absent.empty() && damaged.empty() ? 0 : 1;
     defects_.fragments.insert(damaged.begin(), damaged.end());
     if (node_error_) {
       defects_.unreachable_nodes.emplace(node_.id());
@@ -161,11 +183,15 @@ class InventoryCheck {
           fmt::format("Storage node '{}' had {} corrupt fragments, such as {}.", node_.name(),
                       damaged.size(), damaged.front()));
     }
-    if (absent.empty()) {
-      co_return Status();
+    std::set<ShardId> shards;
+    for (const FragmentId& fragment : absent) {
+      shards.insert(fragment.shard);
     }
-    CO_ASSIGN_OR_RETURN(const FragmentLengths references, co_await list_references());
-    if (const size_t missing_count = count_listed(absent, references); missing_count != 0) {
+    CO_ASSIGN_OR_RETURN(const FragmentLengths references,
+                        co_await list_references({shards.begin(), shards.end()}));
+    const size_t missing_count = count_listed(absent, references);
+    defects_.node_count += !node_error_ && missing_count + damaged.size() != 0 ? 1 : 0;
+    if (missing_count != 0) {
       report_.missing_fragment_count += missing_count;
       report_.problems.push_back(
           fmt::format("Storage node '{}' {}: {} referenced fragments are missing.", node_.name(),
@@ -174,39 +200,35 @@ class InventoryCheck {
     co_return Status();
   }
 
-  Task<Result<Fragments>> find_garbage(const FragmentLengths& inventory,
-                                       const FragmentLengths& references) {
+  // Omits the fragments of removed shards.
+  std::map<ShardId, Fragments> group_unreferenced_fragments(
+      const FragmentLengths& inventory, const FragmentLengths& references) const {
     std::map<ShardId, Fragments> unreferenced;
     for (const FragmentLength& stored : inventory) {
       if (find_fragment(references, stored.fragment) == nullptr) {
         unreferenced[stored.fragment.shard].push_back(stored.fragment);
       }
     }
-    Fragments garbage;
-    for (const ShardId shard : context_.cluster.get_shards()) {
-      CO_ASSIGN_OR_RETURN(const Fragments found,
-                          co_await find_garbage_fragments(context_, shard, unreferenced[shard]));
-      garbage.insert(garbage.end(), found.begin(), found.end());
-    }
-    co_return garbage;
+    const std::vector<ShardId> shards = context_.cluster.get_shards();
+    std::erase_if(unreferenced,
+                  [&](const auto& entry) { return std::ranges::count(shards, entry.first) == 0; });
+    return unreferenced;
   }
 
-  Task<Status> report_orphans(const FragmentLengths& inventory, const FragmentLengths& references) {
-    CO_ASSIGN_OR_RETURN(const Fragments garbage, co_await find_garbage(inventory, references));
-    if (!garbage.empty()) {
-      co_await sleep_for(options_.orphan_delay);
-      const FragmentLengths remaining = co_await list_inventory();
-      report_.orphan_fragment_count += count_listed(garbage, remaining);
-    }
+  Task<Status> add_garbage(ShardId shard, Fragments fragments) {
+    CO_ASSIGN_OR_RETURN(const Fragments garbage,
+                        co_await find_garbage_fragments(context_, shard, fragments));
+    garbage_.insert(garbage_.end(), garbage.begin(), garbage.end());
     co_return Status();
   }
 
   Context context_;
   proto::StorageNodeInfo node_;
-  std::vector<ShardId> shards_;
+  NodeReferences references_;
   CheckOptions options_;
   CheckReport& report_;
   InventoryDefects& defects_;
+  Fragments garbage_;
   HashSet<FragmentId> known_damage_;  // As listed by the node.
   // Why the node's fragments cannot be used.
   std::optional<std::string> node_error_ =
@@ -228,12 +250,12 @@ Task<Result<Fragments>> find_garbage_fragments(Context context, ShardId shard,
   co_return garbage;
 }
 
-Task<Status> check_node_inventory(Context context, NodeId node, std::vector<ShardId> shards,
-                                  CheckOptions options, CheckReport& report,
-                                  InventoryDefects& defects) {
-  InventoryCheck check(context, context.cluster.find_storage_node(node)->info, std::move(shards),
-                       options, report, defects);
-  co_return co_await check.run();
+Task<Status> check_node_inventory(Context context, NodeId node, NodeReferences references,
+                                  CheckOptions options, Semaphore& memory_budget,
+                                  CheckReport& report, InventoryDefects& defects) {
+  InventoryCheck check(context, context.cluster.find_storage_node(node)->info,
+                       std::move(references), options, report, defects);
+  co_return co_await check.run(memory_budget);
 }
 
 }  // namespace caldera::management

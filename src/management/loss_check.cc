@@ -5,6 +5,7 @@
 #include <set>
 
 #include "blockmap/map_view.h"
+#include "management/concurrent_tasks.h"
 #include "management/map_walker.h"
 #include "management/missing_parents.h"
 #include "management/targets.h"
@@ -15,6 +16,7 @@ namespace {
 
 constexpr size_t kMapCacheSize = 64 * kMiB;
 constexpr uint64_t kStepBlockCount = kGiB / kBlockSize;  // Bounds the map entries in memory.
+constexpr size_t kConcurrentHeaderCount = 256;
 constexpr int kMaxScanAttemptCount = 8;
 constexpr Duration kRescanDelay = 200ms;
 
@@ -50,20 +52,22 @@ class LossCheck {
   }
 
   Task<Status> run() {
-    const std::vector<ShardId> shards = context_.cluster.get_shards();
-    for (const ShardId shard : shards) {
-      CO_RETURN_IF_ERROR(co_await find_suspect_maps(shard));
-    }
+    CO_RETURN_IF_ERROR(co_await run_for_each_shard(
+        context_, [this](ShardId shard) { return find_suspect_maps(shard); }));
     CO_ASSIGN_OR_RETURN(maps_with_missing_parent_,
                         co_await find_maps_with_missing_parent(context_));
     if (suspect_maps_.empty() && maps_with_missing_parent_.empty()) {
       co_return Status();
     }
     std::vector<Disk> disks;
-    for (const ShardId shard : shards) {
-      CO_RETURN_IF_ERROR(co_await list_disks(shard, disks));
-    }
-    std::ranges::partition(disks, [](const Disk& disk) { return !disk.snapshot; });
+    CO_RETURN_IF_ERROR(co_await run_for_each_shard(
+        context_, [&](ShardId shard) { return list_disks(shard, disks); }));
+    CO_RETURN_IF_ERROR(
+        co_await run_for_each_item(disks, kConcurrentHeaderCount,
+                                   [this](const Disk& disk) { return prefetch_ancestors(disk); }));
+    std::ranges::sort(disks, {}, [](const Disk& disk) {
+      return std::tuple(disk.snapshot.has_value(), disk.volume, disk.snapshot);
+    });
     for (const Disk& disk : disks) {
       co_await check_disk(disk);
     }
@@ -92,8 +96,13 @@ class LossCheck {
   }
 
   Task<Status> find_suspect_maps(ShardId shard) {
-    CO_ASSIGN_OR_RETURN(const auto statistics,
-                        co_await call_shard(context_, shard, methods::kGetShardStatistics, {}));
+    proto::GetShardStatisticsRequest request;
+    for (const NodeId node : defects_.unreachable_nodes) {
+      request.add_down_nodes(node.value);
+    }
+    CO_ASSIGN_OR_RETURN(
+        const auto statistics,
+        co_await call_shard(context_, shard, methods::kGetShardStatistics, request));
     if (statistics.lost_object_count() == 0 &&
         statistics.max_lost_fragment_count() + defects_.node_count <= kParityFragmentCount) {
       co_return Status();
@@ -161,6 +170,13 @@ class LossCheck {
                            : std::nullopt;
     }
     co_return map.has_value();
+  }
+
+  // scan_disk() repeats a request that has failed, and handles its error.
+  Task<Status> prefetch_ancestors(const Disk& disk) {
+    const std::set<MapKey> no_maps;
+    std::ignore = co_await inherits_from_any(MapKey(disk.map.shard, disk.map.map), no_maps);
+    co_return Status();
   }
 
   Task<> check_disk(const Disk& disk) {

@@ -1,10 +1,13 @@
 #include "management/map_walker.h"
 
+#include "management/concurrent_tasks.h"
 #include "management/requests.h"
 #include "protocol/map_loader.h"
 
 namespace caldera::management {
 namespace {
+
+constexpr size_t kConcurrentMapCount = 16;
 
 Task<Status> visit_chunks(const proto::MapRoot& root,
                           const google::protobuf::RepeatedPtrField<proto::Chunk>& chunks,
@@ -36,6 +39,12 @@ Task<Status> walk_map(Context context, ShardId shard, uint64_t map, const MapVis
   co_return Status();
 }
 
+Task<Status> walk_map_unless_dropped(Context context, ShardId shard, uint64_t map,
+                                     const MapVisitor& visitor) {
+  const Status status = co_await walk_map(context, shard, map, visitor);
+  co_return has_error(status, ErrorCode::kNotFound) ? Status() : status;
+}
+
 }  // namespace
 
 Task<Status> walk_maps(Context context, ShardId shard, MapVisitor visitor) {
@@ -43,14 +52,9 @@ Task<Status> walk_maps(Context context, ShardId shard, MapVisitor visitor) {
   CO_RETURN_IF_ERROR(co_await read_pages(
       context, shard, methods::kListMaps, {},
       [&](const auto& page) { maps.insert(maps.end(), page.maps().begin(), page.maps().end()); }));
-  for (const uint64_t map : maps) {
-    // kNotFound: the map was dropped after the listing.
-    if (Status status = co_await walk_map(context, shard, map, visitor);
-        !has_error(status, ErrorCode::kNotFound)) {
-      CO_RETURN_IF_ERROR(std::move(status));
-    }
-  }
-  co_return Status();
+  co_return co_await run_for_each_item(maps, kConcurrentMapCount, [&](uint64_t map) {
+    return walk_map_unless_dropped(context, shard, map, visitor);
+  });
 }
 
 }  // namespace caldera::management

@@ -12,8 +12,8 @@ struct MapVisitor {
   std::function<Task<>(const proto::MapRoot&, Chunk)> visit_chunk;
 };
 
-// Visits the root of each map of `shard`, and then each of its chunks. A chunk that is added or
-// removed meanwhile may be missed.
+// Visits the root of each map of `shard`, and then each of its chunks. Several maps are
+// visited concurrently. A chunk that is added or removed meanwhile may be missed.
 Task<Status> walk_maps(Context context, ShardId shard, MapVisitor visitor);
 
 }  // namespace caldera::management

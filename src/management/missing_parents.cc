@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "management/concurrent_tasks.h"
 #include "management/requests.h"
 #include "metadata/recovery/recovery_methods.h"
 #include "protocol/map_types.h"
@@ -13,6 +14,8 @@ namespace {
 
 using MapKey = std::pair<ShardId, MapId>;
 
+constexpr size_t kConcurrentParentCount = 256;
+
 // Returns an empty header if `map` does not exist.
 Task<Result<proto::MapHeader>> load_header(Context context, ShardId shard, MapId map) {
   proto::LoadMapRequest request;
@@ -22,6 +25,23 @@ Task<Result<proto::MapHeader>> load_header(Context context, ShardId shard, MapId
     co_return proto::MapHeader();
   }
   co_return header;
+}
+
+// Adds `children` to `maps` if `parent` does not exist.
+Task<Status> check_parent(Context context, MapReference parent, const std::vector<MapKey>& children,
+                          std::set<MapKey>& maps) {
+  CO_ASSIGN_OR_RETURN(const auto header, co_await load_header(context, parent.shard, parent.map));
+  if (std::ranges::count(header.snapshot_versions(), parent.version.value) != 0) {
+    co_return Status();
+  }
+  // A deletion or a flattening may have released the parent since the listing.
+  for (const auto& [shard, map] : children) {
+    CO_ASSIGN_OR_RETURN(const auto child, co_await load_header(context, shard, map));
+    if (from_proto(child.parent()) == parent) {
+      maps.emplace(shard, map);
+    }
+  }
+  co_return Status();
 }
 
 std::set<MapReference> list_pinned_versions(const ClusterReports& reports) {
@@ -59,19 +79,9 @@ Task<Result<std::set<MapKey>>> find_maps_with_missing_parent(
     });
   }));
   std::set<MapKey> maps;
-  for (const auto& [parent, children] : children_by_parent) {
-    CO_ASSIGN_OR_RETURN(const auto header, co_await load_header(context, parent.shard, parent.map));
-    if (std::ranges::count(header.snapshot_versions(), parent.version.value) != 0) {
-      continue;
-    }
-    // A deletion or a flattening may have released the parent since the listing.
-    for (const auto& [shard, map] : children) {
-      CO_ASSIGN_OR_RETURN(const auto child, co_await load_header(context, shard, map));
-      if (from_proto(child.parent()) == parent) {
-        maps.emplace(shard, map);
-      }
-    }
-  }
+  CO_RETURN_IF_ERROR(co_await run_for_each_item(
+      children_by_parent, kConcurrentParentCount,
+      [&](const auto& entry) { return check_parent(context, entry.first, entry.second, maps); }));
   co_return maps;
 }
 

@@ -3,6 +3,7 @@
 #include "chunk/object_io.h"
 #include "management/attachments.h"
 #include "management/drain.h"
+#include "management/inventory_check.h"
 #include "management/maintenance.h"
 #include "management/rebalance.h"
 #include "management/status.h"
@@ -199,6 +200,50 @@ TEST_F(CheckTest, ReportsNothingWhileVolumesAreWrittenAndDeleted) {
     EXPECT_THAT(get_counts(report), FieldsAre(0, 0, 0)) << testing::PrintToString(report.problems);
   }
   get_client_process().crash();
+}
+
+TEST_F(CheckTest, FragmentThatIsReleasedDuringTheCheckMakesNoNodeDefective) {
+  Process& checker = simulator.add_process("checker");
+  auto& cluster = checker.create<ClusterClient>(checker.get_runtime(),
+                                                ClusterClientOptions{get_metadata_addresses()});
+  const Context context{cluster, Instant::max()};
+  ASSERT_THAT(checker.run(check_cluster(context, {})), is_success());
+  // The volume is deleted between the two listings of the references.
+  delete_fragment(0);
+  simulator.get_links().set_link_delay(find_leader(kShard).get_name(), "checker", 1s);
+  Semaphore memory_budget(kMaxListedFragmentCount);
+  CheckReport report;
+  InventoryDefects defects;
+  std::optional<Status> status;
+  checker.spawn(store_result(check_node_inventory(context, chunk.placement[0], {{kShard}}, {},
+                                                  memory_budget, report, defects),
+                             status));
+  simulator.run_for(100ms);
+  ASSERT_THAT(run(delete_volumes, {"vm"}), is_success());
+  simulator.run_for(30s);
+
+  ASSERT_THAT(status.value(), is_success());
+  ASSERT_EQ(defects.fragments.size(), 1);
+  EXPECT_EQ(defects.node_count, 0);
+}
+
+TEST_F(CheckTest, FindsALossAmongManyVolumesWithoutARoundTripForEach) {
+  constexpr int kVolumeCount = 2000;
+  constexpr Duration kRoundTrip = 100ms;
+  ASSERT_THAT(run(create_volumes, make_names("empty", kVolumeCount), kGiB), is_success());
+  delete_fragment(0);
+  delete_fragment(1);
+  get_process(get_node_name(2)).crash();
+  get_process(get_node_name(3)).crash();
+  simulator.get_links().set_host_delay("client", kRoundTrip / 2);
+
+  const Instant start_time = simulator.get_time();
+  const CheckReport report = get_client_process().run(check_cluster(make_context(1h), {})).value();
+
+  EXPECT_LT(simulator.get_time() - start_time, kVolumeCount * kRoundTrip / 8);
+  EXPECT_EQ(report.missing_fragment_count, 4);
+  ASSERT_EQ(report.unreadable_disks.size(), 1);
+  EXPECT_EQ(report.unreadable_disks[0].volume, "vm");
 }
 
 TEST_F(CheckTest, DrainWaitsForLastReference) {

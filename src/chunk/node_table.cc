@@ -136,10 +136,10 @@ void NodeTable::record_rejection(NodeId node, proto::SpaceClass space_class) {
 }
 
 HostSpaces NodeTable::measure_hosts(std::span<const NodeId> excluded) const {
-  HostSpaces hosts;
+  HostSpaces hosts(to_data_bytes(space_.live_bytes));
   for (const auto& [id, node] : nodes_) {
     if (node.is_up && std::ranges::count(excluded, id) == 0) {
-      hosts.add_node(node.location.host, node.space);
+      hosts.add_node(node.location.host, node.rack, node.space);
     }
   }
   return hosts;

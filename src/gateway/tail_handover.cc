@@ -39,7 +39,7 @@ void record_destage_result(AttachmentLease& lease, const Status& status) {
   const ClusterClient& cluster = lease.view->get_context().io.cluster;
   if (lease.is_ended || !has_error(status, ErrorCode::kUnavailable) ||
       lease.view->get_tail().get_base_version() >= lease.requested_destage_version ||
-      measure_cluster_space(cluster.get_storage_nodes()).get_total_bytes() == 0) {
+      measure_cluster_space(cluster).get_total_bytes() == 0) {
     handover.first_failure_time.reset();
   } else if (!handover.first_failure_time) {
     handover.first_failure_time = get_time();

@@ -168,11 +168,10 @@ class DrainCheck {
   void add_active_node(const proto::Membership::StorageNode& node, const NodeUsage& usage) {
     const proto::StorageNodeInfo& info = node.info();
     const NodeId id(info.id());
-    const HostDomain host = get_host_domain(id, info);
-    active_hosts_.add_node(host, info.space(), info.rack());
+    active_hosts_.add_node(info);
     active_capacity_.add_node(info);
     if (info.is_up() || names_.contains(info.name())) {
-      running_hosts_.add_node(host, info.space(), info.rack());
+      running_hosts_.add_node(info);
     }
     if (names_.contains(info.name())) {
       removes_active_node_ = true;
@@ -181,13 +180,13 @@ class DrainCheck {
       needs_space_ |= removes_usable_node_ || usage.get_fragment_count(id) != 0;
       return;
     }
-    remaining_hosts_.add_node(host, info.space(), info.rack());
+    remaining_hosts_.add_node(info);
     remaining_capacity_.add_node(info);
     if (info.is_up()) {
-      remaining_running_hosts_.add_node(host, info.space(), info.rack());
+      remaining_running_hosts_.add_node(info);
     }
     if (is_in_service(info)) {
-      usable_hosts_.add_node(host, info.space());
+      usable_hosts_.add_node(info);
     }
   }
 

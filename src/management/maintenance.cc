@@ -58,11 +58,12 @@ class StopForecast {
       }
       if (const proto::StorageNodeInfo& info = node.info();
           is_in_service(info) && std::ranges::count(request.down_nodes(), info.id()) == 0) {
-        remaining_hosts_.add_node(get_host_domain(NodeId(info.id()), info), info.space());
+        remaining_hosts_.add_node(info);
       }
     }
     CO_RETURN_IF_ERROR(co_await run_for_each_shard(
         context, [&](ShardId shard) { return load_shard(context, shard, request); }));
+    remaining_hosts_.set_live_bytes(live_bytes_);
     if (stops_role(NodeRole::kStorage)) {
       if (const Status status = check_storage_links_tested(membership); !status) {
         link_problems_.push_back(status.error().message);
@@ -140,8 +141,12 @@ class StopForecast {
 
   void assess_storage(StopAssessment& assessment) const {
     const RackSpread usable = make_active_spread(nodes_, &NodeInfo::is_up);
+    const uint64_t live_bytes = to_raw_bytes(live_bytes_);
+    const bool lacks_rack_space =
+        !has_working_space(live_bytes, remaining_hosts_.compute_rack_tolerant_capacity()) &&
+        has_working_space(live_bytes, remaining_hosts_.compute_balanced_capacity());
     if (make_active_spread(nodes_).can_survive_rack_failure() &&
-        !usable.can_survive_rack_failure()) {
+        (!usable.can_survive_rack_failure() || lacks_rack_space)) {
       assessment.warnings.emplace_back(
           "New data would not survive a rack failure until it is spread after their return.");
     }

@@ -8,20 +8,18 @@ namespace {
 constexpr std::string_view kAdvice =
     "Start the storage nodes that are down, add storage hosts, or delete snapshots and volumes.";
 
-HostSpaces collect_usable_hosts(const proto::Membership& membership) {
-  HostSpaces hosts;
+HostSpaces collect_usable_hosts(const proto::Membership& membership, uint64_t live_bytes) {
+  HostSpaces hosts(live_bytes);
   for (const proto::Membership::StorageNode& node : membership.storage_nodes()) {
-    const proto::StorageNodeInfo& info = node.info();
+    proto::StorageNodeInfo info = node.info();
     if (info.state() == proto::NODE_STATE_ACTIVE && info.is_up()) {
-      proto::NodeSpace space = info.space();
-      if (space.rejects_writes()) {
-        space.set_user_available_bytes(0);
+      if (info.space().rejects_writes()) {
+        info.mutable_space()->set_user_available_bytes(0);
       }
-      const HostDomain host = get_host_domain(NodeId(info.id()), info);
       if (info.is_provisional()) {
-        hosts.add_provisional_node(host, space);
+        hosts.add_provisional_node(info);
       } else {
-        hosts.add_node(host, space);
+        hosts.add_node(info);
       }
     }
   }
@@ -66,10 +64,32 @@ void assess_repair_space(const HostSpaces& hosts, uint64_t live_bytes, uint32_t 
   }
 }
 
+// Warns if the racks are so unequal that they hold much less than their hosts. Returns whether they
+// limit the writable bytes, beyond which writes do not fail.
+bool assess_rack_space(const HostSpaces& hosts, uint64_t live_bytes, ClusterStatus& status) {
+  const auto is_low_in = [&](uint64_t capacity_bytes) {
+    return is_low({live_bytes, subtract_saturating(capacity_bytes, live_bytes)}, 0);
+  };
+  const uint64_t rack_bytes = hosts.compute_rack_tolerant_capacity();
+  const uint64_t host_bytes = hosts.compute_balanced_capacity();
+  if (rack_bytes == 0 || !has_working_space(rack_bytes, host_bytes) || !is_low_in(rack_bytes)) {
+    return false;
+  }
+  const bool fits_in_racks = has_working_space(live_bytes, rack_bytes);
+  status.warnings.push_back(fmt::format(
+      "Space is low in the smaller racks: the data needs {}% of what fits with {} fragments of a "
+      "stripe in a rack. New data {} survive the failure of a larger rack. Start or add storage "
+      "hosts in the smaller racks, or delete snapshots and volumes.",
+      100 * live_bytes / rack_bytes, kParityFragmentCount,
+      fits_in_racks ? "will soon not" : "may not"));
+  return fits_in_racks;
+}
+
 }  // namespace
 
 void assess_space(const ClusterReports& reports, ClusterStatus& status) {
-  const HostSpaces hosts = collect_usable_hosts(reports.membership);
+  const HostSpaces hosts =
+      collect_usable_hosts(reports.membership, status.stored_bytes - status.dead_bytes);
   if (hosts.get_host_count() < kFragmentCount) {
     return;  // Writes wait for hosts, which is a problem of its own.
   }
@@ -83,8 +103,9 @@ void assess_space(const ClusterReports& reports, ClusterStatus& status) {
   const uint64_t headroom_bytes = to_data_bytes(subtract_saturating(live_limit, live_bytes));
   status.writable_bytes = std::min(space.get_writable_bytes(), headroom_bytes);
   status.writable_bytes_after_failures =
-      std::min(reduced_space.get_writable_bytes(), headroom_bytes);
-  if (space.get_writable_bytes() == 0) {
+      std::min(reduced_space.get_writable_bytes(), status.writable_bytes);
+  const bool is_limited_by_racks = assess_rack_space(hosts, live_bytes, status);
+  if (!hosts.has_space_for_stripe()) {
     add_problem(status, Health::kUnavailable,
                 fmt::format("Writes fail with ENOSPC, or wait for nodes that are down: fewer than "
                             "{} storage hosts have free space. {}",
@@ -95,12 +116,13 @@ void assess_space(const ClusterReports& reports, ClusterStatus& status) {
         fmt::format("Writes fail with ENOSPC, except for overwrites: the remaining space is "
                     "reserved for repair. {}",
                     kAdvice));
-  } else if (is_low(space, dead_bytes) || is_repair_space_low(live_bytes, live_limit)) {
+  } else if ((!is_limited_by_racks && is_low(space, dead_bytes)) ||
+             is_repair_space_low(live_bytes, live_limit)) {
     status.warnings.push_back(fmt::format(
         "Space is low: {} MiB ({:.0f}%) can still be written before writes fail. {}",
         status.writable_bytes / kMiB,
         100.0 * to_raw_bytes(status.writable_bytes) / space.get_total_bytes(), kAdvice));
-  } else if (is_low(reduced_space, dead_bytes)) {
+  } else if (!is_limited_by_racks && is_low(reduced_space, dead_bytes)) {
     status.warnings.push_back(
         fmt::format("Space is low if {} storage hosts fail: {} MiB can still be written then. {}",
                     failure_count, status.writable_bytes_after_failures / kMiB, kAdvice));

@@ -152,7 +152,7 @@ void assess_drains(const ClusterReports& reports, ClusterStatus& status) {
       unconfirmed_names.push_back(info.name());
     }
     if (info.state() == proto::NODE_STATE_ACTIVE && info.is_up()) {
-      hosts.add_node(get_host_domain(NodeId(info.id()), info), info.space());
+      hosts.add_node(info);
     }
   }
   if (!retaining_names.empty() && !unconfirmed_names.empty()) {

@@ -24,7 +24,7 @@ constexpr uint64_t to_data_bytes(uint64_t raw_bytes) {
 // The raw bytes of the nodes that are active and up, without their reserves.
 struct ClusterSpace {
   uint64_t used_bytes = 0;
-  uint64_t available_bytes = 0;  // What the stripes of client writes can fill.
+  uint64_t available_bytes = 0;  // What well-spread stripes can fill. See HostSpaces.
   // While the present nodes cannot hold all data, overwrites are paced below this many available
   // bytes. Otherwise 0.
   uint64_t conserved_bytes = 0;
@@ -93,8 +93,8 @@ RelocationBudget compute_relocation_budget(const ClusterSpace& space, size_t nod
 
 // --- Outages ---
 
-// Whether so many nodes are absent that the others may lack the space for their fragments. Each
-// rewrite of a degraded stripe then takes more space than it frees.
+// Whether so much of the capacity is absent that the other nodes may lack the space for its
+// fragments. Each rewrite of a degraded stripe then takes more space than it frees.
 bool is_outage(double absent_fraction);
 
 // Whether `data_bytes` leave enough of `capacity_bytes` to sustain overwrites. Both are raw.

@@ -23,8 +23,7 @@ class ConcurrentFlattenTest : public GatewayFixture, public testing::WithParamIn
   }
 
   uint64_t get_writable_bytes() {
-    return measure_cluster_space(cluster->make_context().cluster.get_storage_nodes())
-        .get_writable_bytes();
+    return measure_cluster_space(cluster->make_context().cluster).get_writable_bytes();
   }
 
   void write_prefix(const std::string& name, uint64_t size) {

@@ -31,7 +31,8 @@ class SpaceTest : public FaultFixture {
     simulation::ClusterConfiguration configuration{.storage_node_count = node_count,
                                                    .rack_count = node_count,
                                                    .gateway_count = gateway_count,
-                                                   .disk = {.size = disk_size}};
+                                                   .disk = {.size = disk_size},
+                                                   .storage_rack_indexes = rack_indexes};
     for (uint32_t index = node_count - large_disk_count; index < node_count; ++index) {
       configuration.storage_disk_sizes[index] = 4 * disk_size;
     }
@@ -129,6 +130,7 @@ class SpaceTest : public FaultFixture {
   }
 
   uint32_t gateway_count = 1;
+  std::map<uint32_t, uint32_t> rack_indexes;  // Any other node has its own rack.
   nbd::Client* client = nullptr;
   uint32_t fill_write_size = 0;
   uint64_t filled_size = 0;
@@ -466,6 +468,28 @@ TEST_F(SpaceTest, DrainIsRefusedIfOnlyOneHostHasSpaceForIt) {
   start_nodes(14, 16 * kMiB, 1);
   fill_usable_capacity(55);
   EXPECT_TRUE(has_error(drain_three_nodes(), ErrorCode::kConflict));
+}
+
+// With 3 fragments in each rack, racks of 12, 4, 4 and 4 hosts hold as much as 16.5 hosts.
+class UnequalRacksTest : public SpaceTest {
+ protected:
+  UnequalRacksTest() {
+    for (uint32_t index = 0; index < 24; ++index) {
+      rack_indexes[index] = index < 12 ? 0 : 1 + index % 3;
+    }
+    start_nodes(24, 32 * kMiB);
+  }
+};
+
+TEST_F(UnequalRacksTest, DataThatExceedsTheRacksIsReportedAndCanBeOverwritten) {
+  fill_usable_capacity(55);
+  EXPECT_THAT(get_status().warnings, Contains(HasSubstr("will soon not survive")));
+  fill_usable_capacity(70);
+  EXPECT_THAT(get_status().warnings, Contains(HasSubstr("may not survive")));
+
+  const Load load = run(run_load(filled_size / 2, 5min));
+  EXPECT_EQ(load.error_count, 0);
+  EXPECT_LT(load.remaining_bytes, kOverwriteSize);
 }
 
 class SlowDiskSpaceTest : public SpaceTest, public testing::WithParamInterface<int> {};

@@ -22,6 +22,13 @@ uint64_t sum_used_bytes(const HashMap<NodeId, StorageNode>& nodes) {
   return used_bytes;
 }
 
+// Whether the measure of space needs the live bytes to tell if the racks can hold them.
+bool may_exceed_rack_capacity(const HashMap<NodeId, StorageNode>& nodes, uint64_t used_bytes) {
+  const uint64_t capacity_bytes = collect_present_hosts(nodes, 0).compute_rack_tolerant_capacity();
+  return capacity_bytes > 0 &&
+         !is_above_high_watermark({used_bytes, subtract_saturating(capacity_bytes, used_bytes)});
+}
+
 }  // namespace
 
 Task<> monitor_live_data(ClusterContext context, uint64_t& live_bytes) {
@@ -33,14 +40,16 @@ Task<> monitor_live_data(ClusterContext context, uint64_t& live_bytes) {
     co_await sleep_for(
         context.cluster.scale_heartbeat_interval(context.options.heartbeat_interval));
     const auto& nodes = context.cluster.get_storage_nodes();
-    const ClusterSpace space = measure_cluster_space(nodes);
+    const ClusterSpace space = measure_cluster_space(context.cluster);
     if (!is_outage(find_absent_nodes(nodes).fraction)) {
       const uint64_t live_limit = find_live_limit(nodes);
       const auto [low_bytes, high_bytes] = std::minmax(space.used_bytes, summed_used_bytes);
       const bool is_outdated =
           live_bytes == 0 || high_bytes - low_bytes > live_limit / kLiveLimitResolution;
       // Clients keep the last sum, so it must be current before a fast load reaches the limit.
-      const bool is_needed = !is_above_high_watermark(space) || space.used_bytes >= live_limit / 2;
+      const bool is_needed = !is_above_high_watermark(space) ||
+                             space.used_bytes >= live_limit / 2 ||
+                             may_exceed_rack_capacity(nodes, space.used_bytes);
       if (!is_needed) {
         live_bytes = 0;
         sum = LiveDataSum();

@@ -9,7 +9,7 @@ void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes,
   domains_.update(nodes);
   absent_ = find_absent_nodes(nodes);
   hosts_by_class_ = {};
-  HostSpaces hosts;
+  HostSpaces hosts(live_bytes);
   size_t healthy_count = 0;
   used_bytes_ = 0;
   for (const auto& [id, storage_node] : nodes) {
@@ -31,7 +31,7 @@ void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes,
       continue;
     }
     ++healthy_count;
-    hosts.add_node(node.host, storage_node.info.space());
+    hosts.add_node(node.host, storage_node.info.rack(), storage_node.info.space());
     hosts_by_class_[proto::SPACE_CLASS_USER].insert(node.host);
     if (has_space_for(proto::SPACE_CLASS_MOVE, storage_node.info.space())) {
       hosts_by_class_[proto::SPACE_CLASS_MOVE].insert(node.host);

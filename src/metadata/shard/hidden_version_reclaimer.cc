@@ -26,7 +26,7 @@ uint64_t get_required_share(uint64_t copied_count) {
 
 // A copy takes space before it frees any. The copies of all shards get half of the free space.
 uint64_t get_copy_budget(const ClusterClient& cluster) {
-  return measure_cluster_space(cluster.get_storage_nodes()).get_writable_bytes() / kBlockSize / 2;
+  return measure_cluster_space(cluster).get_writable_bytes() / kBlockSize / 2;
 }
 
 Task<> query_shard(ClusterClient& cluster, ShardId shard,

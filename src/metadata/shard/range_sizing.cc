@@ -65,8 +65,7 @@ std::vector<proto::shard_log::ResizeRanges> plan_narrowings(const ShardState& st
       continue;
     }
     if (!budget) {
-      budget = measure_cluster_space(cluster.get_storage_nodes()).get_writable_bytes() /
-               kBlockSize / kMinSpaceFactor;
+      budget = measure_cluster_space(cluster).get_writable_bytes() / kBlockSize / kMinSpaceFactor;
     }
     if (const uint64_t block_count = map.get_stored_block_count(); block_count <= *budget) {
       *budget -= block_count;

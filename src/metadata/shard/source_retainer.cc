@@ -19,10 +19,10 @@ constexpr size_t kStepsToReleaseAll = 4;
 constexpr size_t kMaxReleaseCount = 64 * 1024;  // Bounds a command.
 
 ClusterSpace measure_space(const ClusterClient& cluster) {
-  HostSpaces hosts;
+  HostSpaces hosts(cluster.get_live_bytes());
   for (const auto& [id, node] : cluster.get_storage_nodes()) {
     if (is_in_service(node.info)) {
-      hosts.add_node(get_host_domain(id, node.info), node.info.space());
+      hosts.add_node(node.info);
     }
   }
   // Without 11 hosts, more space would not let writes continue.

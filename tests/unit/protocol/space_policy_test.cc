@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/cluster_space.h"
+#include "support/seeded_random.h"
 
 namespace caldera {
 namespace {
@@ -15,13 +16,13 @@ ClusterSpace make_space(double free_percent) {
 }
 
 void add_hosts(HostSpaces& hosts, uint32_t first_host, uint32_t host_count, uint64_t used_bytes,
-               uint64_t available_bytes) {
+               uint64_t available_bytes, const std::string& rack = "") {
   proto::NodeSpace space;
   space.set_capacity_bytes(used_bytes + available_bytes);
   space.set_used_bytes(used_bytes);
   space.set_user_available_bytes(available_bytes);
   for (uint32_t host = first_host; host < first_host + host_count; ++host) {
-    hosts.add_node(HostDomain(host), space);
+    hosts.add_node(HostDomain(host), rack.empty() ? std::to_string(host) : rack, space);
   }
 }
 
@@ -156,13 +157,76 @@ TEST(HostSpacesTest, StripesNeedSpaceOnElevenHosts) {
   EXPECT_EQ(hosts.compute_balanced_capacity(), 11 * 200);
 }
 
+TEST(HostSpacesTest, StripesTakeThreeFragmentsOfARack) {
+  HostSpaces hosts;
+  add_hosts(hosts, 1, 20, 0, 1000, "returned");
+  for (const uint32_t rack : {1, 2, 3, 4}) {
+    add_hosts(hosts, 100 * rack, 20, 990, 10, std::to_string(rack));
+  }
+  EXPECT_EQ(hosts.measure_space().available_bytes, 80 * 10 * 11 / 8);
+  EXPECT_THAT(hosts.find_surplus_racks(), testing::ElementsAre("returned"));
+  EXPECT_EQ(hosts.compute_rack_tolerant_capacity(), 100 * 1000);
+
+  add_hosts(hosts, 900, 1, 0, 1000, "1");
+  EXPECT_EQ(hosts.measure_space().available_bytes, 80 * 10 * 11 / 7);
+}
+
+TEST(HostSpacesTest, IgnoresRacksThatCannotHoldTheLiveData) {
+  HostSpaces hosts;
+  add_hosts(hosts, 1, 40, 400, 600, "large");
+  add_hosts(hosts, 100, 8, 1000, 0, "a");
+  add_hosts(hosts, 200, 8, 1000, 0, "b");
+  EXPECT_EQ(hosts.compute_rack_tolerant_capacity(), 0);
+  EXPECT_EQ(hosts.measure_space().available_bytes, 40 * 600);
+
+  add_hosts(hosts, 300, 8, 1000, 0, "c");
+  EXPECT_EQ(hosts.compute_rack_tolerant_capacity(), 33'000);
+  for (const uint64_t raw_live_bytes : {0, 32'000}) {
+    hosts.set_live_bytes(to_data_bytes(raw_live_bytes));
+    EXPECT_EQ(hosts.measure_space().available_bytes, 40 * 600);
+    EXPECT_TRUE(hosts.find_surplus_racks().empty());
+  }
+  hosts.set_live_bytes(to_data_bytes(30'000));
+  EXPECT_EQ(hosts.measure_space().available_bytes, 0);
+  EXPECT_TRUE(hosts.has_space_for_stripe());
+}
+
+TEST(HostSpacesTest, CapacityIsTheLargestShareThatHostsAndRacksHold) {
+  SeededRandom random(1);
+  for (int round = 0; round < 2000; ++round) {
+    HostSpaces hosts;
+    std::vector<std::vector<uint64_t>> racks(1 + random.draw_below(8));
+    for (uint32_t host = random.draw_below(40); host > 0; --host) {
+      const size_t rack = random.draw_below(1 + random.draw_below(racks.size()));
+      racks[rack].push_back(uint64_t{1} << random.draw_below(8));
+      add_hosts(hosts, host, 1, 0, racks[rack].back(), std::to_string(rack));
+    }
+    const auto can_hold_shares = [&](uint64_t share_bytes) {
+      uint64_t total_bytes = 0;
+      for (const std::vector<uint64_t>& rack : racks) {
+        uint64_t rack_bytes = 0;
+        for (const uint64_t host_bytes : rack) {
+          rack_bytes += std::min(host_bytes, share_bytes);
+        }
+        total_bytes += std::min(rack_bytes, 3 * share_bytes);
+      }
+      return total_bytes >= 11 * share_bytes;
+    };
+    const uint64_t share_bytes = hosts.compute_rack_tolerant_capacity() / 11;
+    ASSERT_TRUE(can_hold_shares(share_bytes)) << "round=" << round;
+    ASSERT_FALSE(can_hold_shares(share_bytes + 1)) << "round=" << round;
+  }
+}
+
 TEST(HostSpacesTest, StripesTakeOverThreeProvisionalHostsOnlyAfterOthersAreFull) {
   const auto measure_available_bytes = [](HostSpaces hosts, uint32_t provisional_count) {
-    proto::NodeSpace space;
-    space.set_capacity_bytes(1100);
-    space.set_user_available_bytes(1100);
+    proto::StorageNodeInfo info;
+    info.mutable_space()->set_capacity_bytes(1100);
+    info.mutable_space()->set_user_available_bytes(1100);
     for (uint32_t index = 0; index < provisional_count; ++index) {
-      hosts.add_provisional_node(HostDomain(100 + index), space);
+      info.set_host_domain(100 + index);
+      info.set_rack(std::to_string(100 + index));
+      hosts.add_provisional_node(info);
     }
     return hosts.measure_space().available_bytes;
   };
@@ -193,7 +257,21 @@ TEST(AbsentNodesTest, ReplacedDisksAreNotAbsentAndRetiredNodesAreNoOutage) {
   EXPECT_FALSE(is_outage(find_absent_nodes(nodes).fraction));
   add_node("down", proto::NODE_STATE_ACTIVE, false);
   EXPECT_THAT(find_absent_nodes(nodes).nodes, testing::ElementsAre(NodeId(3), NodeId(4)));
-  EXPECT_EQ(find_absent_nodes(nodes).fraction, 0.5);
+  EXPECT_TRUE(is_outage(find_absent_nodes(nodes).fraction));
+}
+
+TEST(AbsentNodesTest, FractionIsTheLostCapacityOfStripes) {
+  const auto find_fraction_without_one_disk = [](uint32_t host_count) {
+    HashMap<NodeId, StorageNode> nodes = make_nodes(6 * host_count, kGiB);
+    for (auto& [id, node] : nodes) {
+      node.info.set_name(std::to_string(id.value));
+      node.info.set_host_domain(1 + id.value % host_count);
+      node.info.set_is_up(id != NodeId(1));
+    }
+    return find_absent_nodes(nodes).fraction;
+  };
+  EXPECT_NEAR(find_fraction_without_one_disk(11), 1.0 / 6, 1e-9);
+  EXPECT_NEAR(find_fraction_without_one_disk(12), 1.0 / 72, 1e-9);
 }
 
 }  // namespace

@@ -44,8 +44,8 @@ candidate. An emptied replica loads a checkpoint.
 
 - If a current disk is lost, fewer than a quorum return. The group then stays halted until `force-quorum`, but keeps the write.
 - A fork that has replayed the lost commit from the witnesses is confirmed, and its disks are the current ones from then on.
-- A leader that can commit only with a returned replica overwrites its last commands, as in any election. That needs `declare-lost`, a damaged disk, or a
-  voter that does not answer for 0.3 s. Vacancies have [their own rule](staged-return-with-vacancy.md).
+- A leader that could commit only with a returned replica overwrote its last commands, with [vacancies](staged-return-with-vacancy.md) or
+  [silent voters](staged-return-with-silent-voter.md). Both were fixed later.
 - A node of release 0.4.0 follows neither rule, and a shard needs format version 2.
 
 **Tests.** `ReturnedDisksTest` and `LastWriteTest`. `CurrentDisksMayReturnOneAtATime` now expects service from the fourth returned

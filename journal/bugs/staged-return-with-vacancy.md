@@ -24,13 +24,7 @@ old disks, no replica ignores a leader that needs it. It passes in 6.5 million s
 `NO_HOLDER_COUNT`, the former rule, loses the write.
 It has 3 replicas, so only the tests cover several holders.
 
-**Limits.**
-
-- A leader that lacks its quorum because a voter is lost, damaged or silent for 0.3 s still overwrites a returned replica. The replica cannot
-  tell that from an ordinary election.
-- A later leader can copy an uncommitted entry without its own first entry, if an append ends between the two. If that makes the holders
-  too many, and the next leader lacks the entry and is unconfirmed at a power loss, the group waits for `force-quorum`. This follows from the
-  rule, and was not observed. The model copies whole logs.
-- With vacancies, one old disk that holds a dropped proposal can have the same effect, if no leader was confirmed since.
+**Replaced.** The count [ignored a needed leader after `declare-lost`](return-after-declare-lost.md), and
+[lost the write if a voter was silent](staged-return-with-silent-voter.md). A record of the election has replaced it.
 
 **Tests.** `test_staged_return_with_vacancy.py`, `VacancyTest` and `VacancyPowerLossTest`.

@@ -94,6 +94,22 @@ const Election::Vote* Election::find_granted_vote(const proto::Member& member) c
   return vote != nullptr && vote->response.is_granted ? vote : nullptr;
 }
 
+bool Election::has_earlier_voter_answered(const proto::Member& member) const {
+  const auto vote = votes_.find(member.address());
+  return vote != votes_.end() && vote->second.replica_id != member.replica_id() &&
+         vote->second.response.is_covered_voter != 0;
+}
+
+proto::ElectionRecord Election::make_record() const {
+  proto::ElectionRecord record;
+  for (const proto::Member& member : configuration_.members() | std::views::filter(is_voter)) {
+    if (find_granted_vote(member) != nullptr || has_earlier_voter_answered(member)) {
+      record.add_voter_ids(member.replica_id());
+    }
+  }
+  return record;
+}
+
 Election::Outcome Election::get_outcome() const {
   size_t granted_count = 0;
   size_t admitted_count = 0;
@@ -144,9 +160,8 @@ bool Election::is_recovery_blocked(bool has_spare_vote) const {
   const auto is_awaited = [&](const proto::Member& member) {
     const auto vote = votes_.find(member.address());
     const bool is_damaged = vote != votes_.end() && vote->second.response.is_disk_damaged;
-    const bool is_old_disk = vote != votes_.end() && vote->second.response.is_covered_voter != 0;
-    return find_vote(member) == nullptr && !is_declared_lost(member.replica_id()) && !is_old_disk &&
-           !(is_damaged && has_spare_vote);
+    return find_vote(member) == nullptr && !is_declared_lost(member.replica_id()) &&
+           !has_earlier_voter_answered(member) && !(is_damaged && has_spare_vote);
   };
   return std::ranges::any_of(recovery_members_, is_awaited) ||
          std::ranges::any_of(

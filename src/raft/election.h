@@ -68,8 +68,13 @@ class Election {
   // Returns nullptr unless `member` has an intact disk, and has granted its vote in this round.
   const Vote* find_granted_vote(const proto::Member& member) const;
 
+  // Lists the voters that have granted their votes in this round, or for which the disk of an
+  // earlier voter has answered.
+  proto::ElectionRecord make_record() const;
+
  private:
   const Vote* find_vote(const proto::Member& member) const;
+  bool has_earlier_voter_answered(const proto::Member& member) const;
   Outcome get_outcome() const;
   bool has_majority_with_replacements() const;
   bool is_recovery_blocked(bool has_spare_vote) const;

@@ -12,7 +12,7 @@ namespace caldera::raft {
 enum class EntryType : uint32_t {
   kCommand = 1,
   kConfiguration = 2,
-  kNoOp = 3,  // Starts a term, or admits a restarted replica.
+  kNoOp = 3,  // Starts a term, or admits a restarted replica. It may hold an ElectionRecord.
 };
 
 // An immutable log entry in its disk and wire format. Copies share the bytes.

@@ -4,11 +4,10 @@
 //
 // - A replica abandons such an unconfirmed fork if a quorum holds one entry that contradicts it.
 // - A smaller number of returned replicas ignore the fork's leader until it is confirmed. They
-//   accept a leader that needs them only if a quorum of its voters may lack their entry.
+//   accept a leader that needs them only if no holder of their entry has elected the fork.
 //
 // tests/model/returned_disks.pml checks both.
 #include <ranges>
-#include <set>
 
 #include "raft/hosted_group.h"
 #include "raft/report_comparison.h"
@@ -20,28 +19,6 @@ bool has_voter(const proto::Configuration& configuration, const proto::ReplicaRe
   return std::ranges::any_of(configuration.members(), [&](const proto::Member& member) {
     return is_voter(member) && member.replica_id() == replica.hard_state().replica_id();
   });
-}
-
-// Whether so many voters hold the entry of `own` that `leader` contradicts that the others form no
-// quorum. Only voters without that entry can have elected a leader that lacks it, so some of them
-// ran on old disks. A voter that is missing from `reports` may lack the entry.
-bool intersects_every_quorum(const proto::ReplicaReport& own, const proto::ReplicaReport& leader,
-                             const std::map<std::string, proto::ReplicaReport>& reports) {
-  const std::optional<DivergentEntry> entry = find_divergent_entry(own, leader);
-  // An uncommitted configuration may omit a voter of that election.
-  if (!entry || leader.configuration_index() > std::max(leader.commit_index(), entry->index - 1)) {
-    return false;
-  }
-  const proto::Configuration& configuration = leader.configuration();
-  std::set<uint64_t> holder_ids;
-  const auto add_holder = [&](const proto::ReplicaReport& replica) {
-    if (has_voter(configuration, replica) && find_divergent_entry(replica, leader) == entry) {
-      holder_ids.insert(replica.hard_state().replica_id());
-    }
-  };
-  add_holder(own);
-  std::ranges::for_each(reports | std::views::values, add_holder);
-  return count_voters(configuration) < holder_ids.size() + get_quorum_size(configuration);
 }
 
 }  // namespace
@@ -165,9 +142,15 @@ Task<bool> HostedGroup::resolve_divergence(const Message& message,
   const size_t voter_count = std::ranges::count_if(members, [&](const proto::ReplicaReport& other) {
     return !find_divergent_entry(sender, other) && has_voter(sender.configuration(), other);
   });
+  const std::optional<DivergentEntry> own_entry = find_divergent_entry(own, sender);
+  const auto proves_old_disk = [&](const proto::ReplicaReport& replica) {
+    return find_divergent_entry(replica, sender) == own_entry &&
+           has_elected_divergent_term(replica, sender);
+  };
   if (overwrites_command() &&
-      (voter_count >= quorum_size ||
-       intersects_every_quorum(own, sender, get_divergence_checks().reports))) {
+      (voter_count >= quorum_size || proves_old_disk(own) ||
+       std::ranges::any_of(get_divergence_checks().reports | std::views::values,
+                           proves_old_disk))) {
     get_divergence_checks().ignored_leader = get_leader_key(message);
     co_return false;
   }

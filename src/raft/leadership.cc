@@ -45,7 +45,9 @@ Leadership::Leadership(ReplicaState& state, const Election& election, Election::
     }
     append_configuration(configuration);
   } else {
-    append_entry(EntryType::kNoOp);
+    append_entry(EntryType::kNoOp, outcome == Election::Outcome::kWon
+                                       ? std::string()
+                                       : election.make_record().SerializeAsString());
     adopt_configuration();
   }
   for (FollowerProgress& follower : followers_) {

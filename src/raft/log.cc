@@ -1,5 +1,7 @@
 #include "raft/log.h"
 
+#include "base/protobuf.h"
+
 namespace caldera::raft {
 namespace {
 
@@ -17,15 +19,21 @@ Log::Log(const proto::LogPrefix& prefix)
       term_ranges_(prefix.term_ranges().begin(), prefix.term_ranges().end()),
       has_term_ranges_(!term_ranges_.empty()) {
   for (const proto::LogPrefix::TermStart& start : prefix.term_starts()) {
-    record_term(start.index(), start.term());
+    if (proto::LogPrefix::TermStart* const recorded = record_term(start.index(), start.term())) {
+      *recorded = start;
+    }
   }
   record_term(prefix.index(), prefix.term());
 }
 
-void Log::record_term(uint64_t index, uint64_t term) {
-  if (terms_.empty() || terms_.rbegin()->second != term) {
-    terms_.emplace(index, term);
+proto::LogPrefix::TermStart* Log::record_term(uint64_t index, uint64_t term) {
+  if ((!terms_.empty() && terms_.rbegin()->second.term() == term) || terms_.contains(index)) {
+    return nullptr;
   }
+  proto::LogPrefix::TermStart& start = terms_[index];
+  start.set_index(index);
+  start.set_term(term);
+  return &start;
 }
 
 const Log::Slot& Log::get_slot(uint64_t index) const {
@@ -43,18 +51,19 @@ bool Log::lacks_entry(uint64_t index, uint64_t term) const {
   }
   const auto next = terms_.upper_bound(index);
   if (next != terms_.begin()) {
-    return term != std::prev(next)->second;
+    return term != std::prev(next)->second.term();
   }
   const auto next_range =
       std::ranges::upper_bound(term_ranges_, index, {}, &proto::LogPrefix::TermRange::index);
   if (next_range == term_ranges_.begin()) {
-    return term > (term_ranges_.empty() ? next->second : next_range->first_term());
+    return term > (term_ranges_.empty() ? next->second.term() : next_range->first_term());
   }
   return term < std::prev(next_range)->first_term() || term > std::prev(next_range)->last_term();
 }
 
 void Log::merge_oldest_term() {
-  const auto [index, term] = *terms_.begin();
+  const uint64_t index = terms_.begin()->first;
+  const uint64_t term = terms_.begin()->second.term();
   terms_.erase(terms_.begin());
   if (!has_term_ranges_) {
     return;
@@ -71,11 +80,9 @@ proto::LogPrefix Log::get_prefix(uint64_t index) const {
   prefix.set_index(index);
   prefix.set_term(get_term(index));
   *prefix.mutable_configuration() = std::prev(configurations_.upper_bound(index))->second;
-  for (const auto& [first_index, term] :
+  for (const auto& [first_index, start] :
        std::ranges::subrange(terms_.begin(), terms_.upper_bound(index))) {
-    proto::LogPrefix::TermStart& start = *prefix.add_term_starts();
-    start.set_index(first_index);
-    start.set_term(term);
+    *prefix.add_term_starts() = start;
   }
   prefix.mutable_term_ranges()->Add(term_ranges_.begin(), term_ranges_.end());
   return prefix;
@@ -96,7 +103,11 @@ void Log::append(Entry entry) {
   if (entry.get_type() == EntryType::kConfiguration) {
     configurations_.emplace(get_last_index() + 1, entry.get_configuration());
   }
-  record_term(get_last_index() + 1, entry.get_term());
+  proto::LogPrefix::TermStart* const start = record_term(get_last_index() + 1, entry.get_term());
+  if (start != nullptr && entry.get_type() == EntryType::kNoOp && !entry.get_data().empty() &&
+      !parse_message(to_bytes(entry.get_data()), *start->mutable_election())) {
+    start->clear_election();
+  }
   const uint64_t end_offset = get_end_offset(get_last_index()) + entry.get_encoded().size();
   slots_.push_back({std::move(entry), end_offset});
 }

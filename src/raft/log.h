@@ -75,7 +75,8 @@ class Log {
   Configurations::const_iterator find_previous_configuration() const {
     return std::ranges::prev(configurations_.end(), 2, configurations_.begin());
   }
-  void record_term(uint64_t index, uint64_t term);
+  // Returns nullptr if `term` has started before `index`.
+  proto::LogPrefix::TermStart* record_term(uint64_t index, uint64_t term);
   void merge_oldest_term();
   const Slot& get_slot(uint64_t index) const;
   uint64_t get_end_offset(uint64_t index) const {
@@ -87,9 +88,9 @@ class Log {
   uint64_t prefix_end_offset_ = 0;
   uint64_t retained_index_ = UINT64_MAX;
   std::deque<Slot> slots_;
-  Configurations configurations_;       // One or two of them are at or before the prefix index.
-  std::map<uint64_t, uint64_t> terms_;  // By the first index known to have the term.
-  std::vector<proto::LogPrefix::TermRange> term_ranges_;  // They end where `terms_` starts.
+  Configurations configurations_;  // One or two of them are at or before the prefix index.
+  std::map<uint64_t, proto::LogPrefix::TermStart> terms_;  // By their indexes.
+  std::vector<proto::LogPrefix::TermRange> term_ranges_;   // They end where `terms_` starts.
   bool has_term_ranges_;
 };
 

@@ -129,6 +129,15 @@ std::optional<DivergentEntry> find_divergent_entry(const ReplicaReport& other,
   return std::nullopt;
 }
 
+bool has_elected_divergent_term(const ReplicaReport& replica, const ReplicaReport& leader) {
+  const std::optional<DivergentEntry> entry = find_divergent_entry(replica, leader);
+  return entry && std::ranges::any_of(leader.term_starts(), [&](const auto& start) {
+           return start.index() == entry->index && start.term() > entry->term &&
+                  std::ranges::count(start.election().voter_ids(),
+                                     replica.hard_state().replica_id()) != 0;
+         });
+}
+
 bool supersedes_unconfirmed_fork(const ReplicaReport& other, const ReplicaReport& replica,
                                  const ConfirmedIndexes& indexes) {
   const std::optional<DivergentEntry> entry = find_divergent_entry(other, replica);

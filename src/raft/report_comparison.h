@@ -43,6 +43,11 @@ struct DivergentEntry {
 std::optional<DivergentEntry> find_divergent_entry(const proto::ReplicaReport& other,
                                                    const proto::ReplicaReport& replica);
 
+// Whether `replica` voted in the recovery election with which `leader` replaced one of its entries.
+// A voter refuses a candidate that lacks its entries, so it then ran on an older disk.
+bool has_elected_divergent_term(const proto::ReplicaReport& replica,
+                                const proto::ReplicaReport& leader);
+
 // Whether `other` contradicts only entries of `replica` that were never acknowledged, and Raft
 // would not let it overwrite them. `indexes` describe the log of `replica`.
 bool supersedes_unconfirmed_fork(const proto::ReplicaReport& other,

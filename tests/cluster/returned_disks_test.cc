@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "cluster/metadata_loss_fixture.h"
+#include "raft/methods.h"
 
 namespace caldera {
 namespace {
@@ -69,6 +70,30 @@ class ReturnedDisksTest : public MetadataLossFixture {
     EXPECT_EQ(read_block(connect(volume_uri), 0), make_block(value));
   }
 
+  raft::proto::ReplicaReport load_shard_report(const simulation::Node& node) {
+    raft::proto::HostReportRequest request;
+    request.set_group(1);
+    return run(cluster->make_context().cluster.get_rpc().call(node.process.get_address(),
+                                                              raft::kGetHostReport, request))
+        .value()
+        .body.replicas(0);
+  }
+
+  // Only the shard's leader, which this returns, stores the write of 'b'.
+  simulation::Node& start_unreplicated_write(nbd::Client& client, const Reply*& reply) {
+    simulation::Node& leader = cluster->get_node(cluster->get_monitor().get_last_commit_host());
+    for (const simulation::Node* node : cluster->get_nodes(NodeRole::kMetadata)) {
+      if (node != &leader) {
+        get_links().block_link(leader.get_name(), node->get_name());
+      }
+    }
+    reply = &start_request(client, nbd::Command::kWrite, 0, kBlockSize, 'b');
+    run_for(30ms);
+    return leader;
+  }
+
+  SimulatedLinks& get_links() { return cluster->get_simulator().get_links(); }
+
   size_t voter_count_ = kMetadataNodeCount;
 };
 
@@ -100,6 +125,20 @@ TEST_P(LastWriteTest, SurvivesAReturnInStages) {
     restart_nodes(NodeRole::kMetadata);
     run_for(10s);
   }
+  expect_block('c');
+}
+
+// The reports of the other voters do not reach a returned replica in time.
+TEST_F(ReturnedDisksTest, LastWriteSurvivesAReturnInStagesOnSlowLinks) {
+  const Images current_images = fork_without_last_write(20ms, /*has_witnesses=*/false);
+  for (size_t index = 0; index < kQuorumSize; ++index) {
+    get_links().set_host_delay(get_process(NodeRole::kMetadata, index).get_name(), 350ms);
+    replace_metadata_disk(index, current_images);
+    run_for(10s);
+    get_links().heal();
+  }
+  restart_nodes(NodeRole::kMetadata);
+  restart_nodes(NodeRole::kStorage);
   expect_block('c');
 }
 
@@ -163,26 +202,58 @@ TEST_P(VacancyPowerLossTest, RecoversWithoutAnOperator) {
   EXPECT_EQ(read_block(client, 0), make_block('a'));
 }
 
+// The former leader holds an entry that no other voter has, and the remaining voters need it.
+TEST_F(ReturnedDisksTest, ANodeThatWasDeclaredLostFollowsALeaderThatReplacementsElected) {
+  start_cluster();
+  nbd::Client& client = connect(volume_uri);
+  vacate_members(3);
+  ASSERT_TRUE(write_block(client, 0, 'a'));
+  const Reply* reply = nullptr;
+  const simulation::Node& leader = start_unreplicated_write(client, reply);
+  raft::proto::LostReplicas declaration;
+  declaration.add_replica_ids(load_shard_report(leader).hard_state().replica_id());
+  stop_metadata_nodes();
+  get_links().heal();
+
+  // The replacements are slow, so the power fails again before any of them is a voter.
+  const auto nodes = cluster->get_nodes(NodeRole::kMetadata);
+  for (simulation::Node* node : nodes | std::views::drop(kQuorumSize)) {
+    get_links().set_host_delay(node->get_name(), 100ms);
+  }
+  restart_nodes(NodeRole::kMetadata);
+  leader.process.crash();
+  run_for(5s);
+  const simulation::Node& voter = *nodes[nodes[0] == &leader ? 1 : 0];
+  const uint64_t last_term = load_shard_report(voter).last_term();
+  for (const simulation::Node* node : nodes | std::views::take(kQuorumSize)) {
+    ASSERT_TRUE(node == &leader ||
+                run(cluster->make_context().cluster.get_rpc().call(
+                    node->process.get_address(), raft::kDeclareLost, declaration)));
+  }
+  for (int poll_count = 0; load_shard_report(voter).last_term() == last_term; ++poll_count) {
+    ASSERT_LT(poll_count, 1000);
+    run_for(10ms);
+  }
+
+  get_links().heal();
+  restart_nodes(NodeRole::kMetadata);
+  ASSERT_TRUE(wait_for_reply(*reply));
+  expect_block('b');
+}
+
 // The fork commits that proposal, which the current disks have replaced.
 TEST_F(ReturnedDisksTest, ANodeThatKeepsAForkWithADroppedProposalCatchesUp) {
   start_cluster();
   nbd::Client& client = connect(volume_uri);
   ASSERT_TRUE(write_block(client, 0, 'a'));
   run_for(10s);
-  const std::string leader = cluster->get_monitor().get_last_commit_host();
-  SimulatedLinks& links = cluster->get_simulator().get_links();
-  for (const simulation::Node* node : cluster->get_nodes(NodeRole::kMetadata)) {
-    if (node->get_name() != leader) {
-      links.block_link(leader, node->get_name());
-    }
-  }
-  const Reply& reply = start_request(client, nbd::Command::kWrite, 0, kBlockSize, 'b');
-  run_for(30ms);
+  const Reply* reply = nullptr;
+  const simulation::Node& leader = start_unreplicated_write(client, reply);
   const Images old_images = save_images();
-  cluster->get_node(leader).process.crash();
-  ASSERT_TRUE(wait_for_reply(reply));
-  links.heal();
-  cluster->get_node(leader).process.restart();
+  leader.process.crash();
+  ASSERT_TRUE(wait_for_reply(*reply));
+  get_links().heal();
+  leader.process.restart();
   ASSERT_TRUE(write_block(client, 0, 'c'));
   run_for(10s);
   const Images current_images = save_images();

@@ -6,14 +6,17 @@
 //   NO_QUORUM_PROOF        one contradicting log makes a replica abandon its fork
 //   NO_CONFIRMATION_CHECK  a replica also abandons entries that may have been acknowledged
 //   NO_IGNORED_LEADER      a returned replica accepts the entries of an unconfirmed leader
-//   NO_HOLDER_COUNT        it accepts them whenever that leader needs it for a quorum
+//   NO_ELECTION_RECORD     it accepts them unless that leader has a quorum without it
+//   COUNT_HOLDERS          it counts the holders of its entry instead of reading that record
 //   NO_NEEDED_LEADER       it never accepts them, which blocks a group without old disks
 //
 // Any replicas of one group start on copies of their disks, and later on the current disks again,
 // at once or one at a time. From then on, every election is a recovery election. Before the copies
-// are made, replica 2 may be declared lost, and then vacated. Every term is unique. The
-// witnesses confirm exactly the logs that have each acknowledged command: metadata_rollback.pml
-// covers them. The commit index of a fork's first leader counts as 0, which abandons the most.
+// are made, replica 2 may be declared lost, and then vacated. It may then complete the
+// election of one voter while the other is declared lost. A replica may miss the reports of all
+// members but the leader. Every term is unique. The witnesses confirm exactly the logs that have
+// each acknowledged command: metadata_rollback.pml covers them. The commit index of a fork's first
+// leader counts as 0, which abandons the most.
 
 #define REPLICA_COUNT 3
 #define QUORUM_SIZE 2
@@ -36,10 +39,11 @@ Disk disks[2 * REPLICA_COUNT];
 bool is_substituted[REPLICA_COUNT];
 bool has_copies;
 bool has_mounted_copies;
-bool had_partial_return;
+bool had_partial_return;  // Or a voter was declared lost while copies were mounted.
 bool is_lost;     // Replica 2 no longer answers.
 bool is_vacated;  // It is no voter either.
 byte term;
+byte voter_masks[MAX_TERM + 1];  // The ElectionRecord of each term, or 0.
 byte leader = NONE;
 bool is_confirmed;
 
@@ -64,6 +68,8 @@ hidden byte must_abandon, must_ignore;
 #define FOLLOWS_LEADER(r) (IS_RUNNING(r) && HOLDS(leader, disks[r].length, LAST(r)))
 #define HOLDS_DIVERGENT_ENTRY(r) \
   (IS_RUNNING(r) && HOLDS(r, divergent_index, disks[_pid].entries[divergent_index]))
+#define HAS_ELECTED_FORK(r) \
+  (HOLDS_DIVERGENT_ENTRY(r) && (voter_masks[TERM(disks[leader].entries[divergent_index])] >> r) & 1)
 #define GRANTS_VOTE(r) (IS_RUNNING(r) && RANK(r) <= RANK(_pid))
 #define REQUIRED_VOTE_COUNT (has_mounted_copies -> COUNT(IS_RUNNING) : QUORUM_SIZE)
 
@@ -156,17 +162,20 @@ inline check_fork() {
 #endif
 }
 
-inline check_leader() {
+inline check_leader(has_reports) {
   must_ignore = divergent_index > disks[_pid].commit_index && divergent_index <= confirmed_index &&
                 !is_confirmed && other_confirmed_index < divergent_index;
+#define HAS_OTHER_QUORUM (has_reports && COUNT(FOLLOWS_LEADER) >= QUORUM_SIZE)
 #if defined(NO_IGNORED_LEADER)
   must_ignore = false
-#elif defined(NO_HOLDER_COUNT)
-  must_ignore = must_ignore && COUNT(FOLLOWS_LEADER) >= QUORUM_SIZE
+#elif defined(NO_ELECTION_RECORD)
+  must_ignore = must_ignore && HAS_OTHER_QUORUM
+#elif defined(COUNT_HOLDERS)
+  count = (has_reports -> COUNT(HOLDS_DIVERGENT_ENTRY) : 1);
+  must_ignore = must_ignore && (HAS_OTHER_QUORUM || REPLICA_COUNT - is_vacated - count < QUORUM_SIZE)
 #elif !defined(NO_NEEDED_LEADER)
-  must_ignore = must_ignore &&
-                (COUNT(FOLLOWS_LEADER) >= QUORUM_SIZE ||
-                 REPLICA_COUNT - is_vacated - COUNT(HOLDS_DIVERGENT_ENTRY) < QUORUM_SIZE)
+  must_ignore = must_ignore && (HAS_OTHER_QUORUM || HAS_ELECTED_FORK(_pid) ||
+                                (has_reports && COUNT(HAS_ELECTED_FORK) != 0))
 #endif
 }
 
@@ -181,6 +190,33 @@ inline check_acknowledged_command() {
   assert(COUNT(CURRENT_HOLDS_ACKNOWLEDGED) >= (had_partial_return -> 1 : QUORUM_SIZE))
 }
 
+inline start_term(voter_mask) {
+  term++;
+  voter_masks[term] = voter_mask;
+  leader = _pid;
+  append_entry(2 * term);
+  // The current disks continue without an operator.
+  assert(COUNT(IS_SUBSTITUTED) != 0 || had_partial_return || HOLDS_ACKNOWLEDGED(_pid))
+}
+
+inline receive_log(has_reports) {
+  check_fork();
+  if
+  :: must_abandon && has_reports -> abandon_fork()
+  :: else ->
+     find_divergent_index(leader, divergent_index);
+     find_confirmed_index(leader, other_confirmed_index);
+     check_leader(has_reports);
+     if
+     :: divergent_index != 0 && divergent_index <= disks[_pid].commit_index -> end_term()
+     // Without any exchanged disk, no replica may ignore a leader that needs it.
+     :: must_ignore -> assert(has_mounted_copies || COUNT(FOLLOWS_LEADER) >= QUORUM_SIZE)
+     :: else -> copy_disk(_pid, leader)
+     fi
+  fi;
+  check_acknowledged_command()
+}
+
 active [REPLICA_COUNT] proctype run_replica() {
 end:
   do
@@ -192,34 +228,22 @@ end:
        if
        :: must_abandon -> abandon_fork()
        :: !must_abandon && disks[_pid].length < MAX_LENGTH ->
-          term++;
-          leader = _pid;
-          append_entry(2 * term);
-          // The current disks continue without an operator.
-          assert(COUNT(IS_SUBSTITUTED) != 0 || had_partial_return || HOLDS_ACKNOWLEDGED(_pid))
+          value = (COUNT(GRANTS_VOTE) == COUNT(IS_RUNNING) -> (is_lost -> 3 : 7) : 0);
+          start_term(value)
        :: else
        fi;
        check_acknowledged_command()
      }
-  // Receives the leader's log.
+  // Wins with the replacement. The other voter was declared lost, and returns afterwards.
   :: d_step {
-       leader != NONE && leader != _pid && IS_RUNNING(_pid) ->
-       check_fork();
-       if
-       :: must_abandon -> abandon_fork()
-       :: else ->
-          find_divergent_index(leader, divergent_index);
-          find_confirmed_index(leader, other_confirmed_index);
-          check_leader();
-          if
-          :: divergent_index != 0 && divergent_index <= disks[_pid].commit_index -> end_term()
-          // Without any exchanged disk, no replica may ignore a leader that needs it.
-          :: must_ignore -> assert(has_mounted_copies || COUNT(FOLLOWS_LEADER) >= QUORUM_SIZE)
-          :: else -> copy_disk(_pid, leader)
-          fi
-       fi;
-       check_acknowledged_command()
+       leader == NONE && term < MAX_TERM && is_vacated && _pid != 2 && RANK(2) <= RANK(_pid) &&
+       disks[_pid].length < MAX_LENGTH ->
+       had_partial_return = had_partial_return || COUNT(IS_SUBSTITUTED) != 0;
+       value = 1 << _pid;
+       start_term(value)
      }
+  :: d_step { leader != NONE && leader != _pid && IS_RUNNING(_pid) -> receive_log(true) }
+  :: d_step { leader != NONE && leader != _pid && IS_RUNNING(_pid) -> receive_log(false) }
   :: d_step {
        leader == _pid && disks[_pid].commit_index < disks[_pid].length &&
        COUNT(HOLDS_LEADER_LOG) >= QUORUM_SIZE ->

@@ -130,6 +130,24 @@ TEST_F(RaftRecoveryElection, BlankDisksAfterAPowerLossAreReplacedOnceAllAreDecla
             cluster.get_state(0).hard_state.replica_id());
 }
 
+TEST_F(RaftRecoveryElection, CheckpointsKeepTheVotersOfARecoveryElection) {
+  crash_nodes({0});
+  restart_nodes({1, 2, 3, 4, 5, 6});
+  EXPECT_FALSE(cluster.wait_for_leader(10s));
+  declare_nodes_lost({0});
+  cluster.expect_commit(1500ms);
+  cluster.run_for(1s);
+
+  const Log& log = cluster.get_state(1).log;
+  const uint64_t index = log.get_last_index();
+  const proto::LogPrefix prefix = Log(log.get_prefix(index)).get_prefix(index);
+  const auto& voter_ids = prefix.term_starts().rbegin()->election().voter_ids();
+  for (const size_t node : all_nodes) {
+    EXPECT_EQ(std::ranges::count(voter_ids, old_disks[node].hard_state.replica_id()),
+              node == 0 ? 0 : 1);
+  }
+}
+
 TEST_F(RaftRecoveryElection, MemberThatWasDeclaredLostDoesNotBlockTheNextPowerLoss) {
   crash_nodes({0});
   restart_nodes({1, 2, 3, 4, 5, 6});

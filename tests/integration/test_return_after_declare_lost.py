@@ -9,7 +9,6 @@ import pytest
 from harness.client import BLOCK_SIZE, Client
 from harness.cluster import MIB
 from harness.firewall import CAN_PARTITION, drop_matching_packets
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER, can_read
 from harness.waiting import wait_until
 
@@ -21,8 +20,7 @@ MAX_PACKET_SIZE = 9000  # Votes pass, and the entries of the vacated member do n
 @pytest.mark.skipif(not CAN_PARTITION, reason="needs root")
 @pytest.mark.parametrize("has_uncommitted_write", [
     pytest.param(False, id="idle"),
-    pytest.param(True, id="uncommitted_write", marks=expect_failure(
-        "the returned voter ignores a leader that was elected with a replacement"))])
+    pytest.param(True, id="uncommitted_write")])
 def test_group_recovers_when_all_nodes_return(start_cluster, has_uncommitted_write):
     cluster = start_cluster(**SMALL_CLUSTER)
     uri = cluster.create_attached_volume("vm", MIB)
@@ -53,5 +51,5 @@ def test_group_recovers_when_all_nodes_return(start_cluster, has_uncommitted_wri
         cluster.kill_nodes(follower, VACATED_NAME)
 
     cluster.start_nodes(leader, follower, VACATED_NAME)
-    check_promise(can_read(uri, 20), "all nodes run on their current disks, but the read waits")
+    assert can_read(uri, 20), "all nodes run on their current disks, but the read waits"
     assert Client(uri).read(0, BLOCK_SIZE) == b"a" * BLOCK_SIZE

@@ -59,14 +59,15 @@ def map_volume(host: DeviceHost) -> str:
 
 
 def kill_relays(host: DeviceHost, processes: str) -> None:
-    """`processes` is main or all. systemd starts the next relays. The relay of a removed device
-    may exit between the listing and the signal."""
-    host.run(f"""units=$(systemctl list-units --plain --no-legend 'caldera-relay@*' | cut -d' ' -f1)
-                 test -n "$units"
-                 for unit in $units; do
-                   systemctl kill --signal KILL --kill-whom {processes} "$unit" ||
-                     test "$(systemctl is-active "$unit")" != active
-                 done""")
+    """Kills the relay of the only device. `processes` is main or all. systemd restarts it."""
+    def list_relays() -> list[dict]:
+        return json.loads(host.run("caldera relay list --json"))
+
+    wait_until(lambda: len(list_relays()) == 1, "the relays of removed devices exit")
+    [relay] = list_relays()
+    assert relay["pid"], "the relay is not running"
+    host.run(f"systemctl kill --signal KILL --kill-whom {processes} caldera-relay@{relay['name']}")
+    wait_until(lambda: list_relays()[0]["pid"] != relay["pid"], "the relay exits")
 
 
 def check_file_system_grows_and_discards(cluster: Cluster, host: DeviceHost) -> None:

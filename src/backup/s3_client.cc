@@ -2,6 +2,7 @@
 
 #include <openssl/evp.h>
 
+#include <algorithm>
 #include <array>
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string/replace.hpp>
@@ -168,7 +169,8 @@ Error make_request_error(const CurlLibrary& curl, const S3Request& request,
   if (status == 507 || code.contains("Quota")) {
     return describe(ErrorCode::kNoSpace, "the bucket is full");
   }
-  if (status == 412 || code == "PreconditionFailed") {
+  if ((status == 412 || code == "PreconditionFailed") &&
+      std::ranges::count(request.headers, kCreateOnlyHeader) > 0) {
     return describe(ErrorCode::kAlreadyExists, "another object has that name");
   }
   if ((status < 500 && code == "NoSuchKey") || (status == 404 && request.method == "HEAD")) {

@@ -22,6 +22,9 @@ struct S3Options {
   Duration timeout = 30s;
 };
 
+// Makes a request fail if its object exists.
+inline constexpr const char* kCreateOnlyHeader = "If-None-Match: *";
+
 struct S3Request {
   std::string method;
   S3Address address;
@@ -40,8 +43,8 @@ struct S3Response {
 };
 
 // Repeats `request` after connection failures and server errors, at least once, and then fails with
-// kIo. Fails with kNotFound for a missing object or upload, kAlreadyExists for a failed
-// precondition, kNoSpace for a full bucket, and kPermissionDenied. Each thread keeps its
+// kIo. Fails with kNotFound for a missing object or upload, kAlreadyExists only due to
+// kCreateOnlyHeader, kNoSpace for a full bucket, and kPermissionDenied. Each thread keeps its
 // connection.
 Result<S3Response> send_s3_request(const S3Options& options, const S3Request& request,
                                    const std::stop_token& stop = {});

@@ -15,7 +15,7 @@ class S3Store final : public ObjectStore {
   Status create_object(const std::string& name, std::string_view contents,
                        std::stop_token stop) override {
     RETURN_IF_ERROR(send_s3_request(
-        options_, {"PUT", get_address(name), {}, {"If-None-Match: *"}, contents}, stop));
+        options_, {"PUT", get_address(name), {}, {kCreateOnlyHeader}, contents}, stop));
     return {};
   }
 

@@ -166,6 +166,20 @@ def test_incomplete_import_gets_no_backup(cluster, server):
                "the complete volume has a backup")
 
 
+def test_spurious_failed_precondition_is_no_scheduled_backup(cluster, server):
+    configure_workers(cluster, os.environ["CALDERA_S3_CONFIG"])
+    server.hook = lambda request: ("/manifests/" in request.query.get("prefix", "")
+                                   and server.list_keys("site/data/")
+                                   and make_error_response(412, "PreconditionFailed"))
+    cluster.run("schedule", "set", "frequent", "--every", "1s", "--keep", 9, "--repository",
+                REPOSITORY, "--keep-backups", 99)
+
+    wait_until(lambda: "HTTP 412" in cluster.read_logs()["worker-0"], "the worker gets the error")
+
+    assert "backup skipped" not in cluster.read_logs()["worker-0"]
+    wait_until(lambda: "HTTP 412" in cluster.run("status").stdout, "the status shows the error")
+
+
 def test_unknown_key_does_not_print_its_value(scratch_directory):
     path = write_config(scratch_directory / "s3.toml", "http://127.0.0.1:1")
     text = path.read_text()

@@ -131,7 +131,7 @@ class MultipartUpload final : public OutputStream {
                                           {"POST",
                                            address_,
                                            {{"uploadId", upload_id_}},
-                                           {"If-None-Match: *"},
+                                           {backup::kCreateOnlyHeader},
                                            body,
                                            "CompleteMultipartUploadResult"},
                                           stop);

@@ -129,6 +129,7 @@ Task<Result<proto::VerifyResponse>> StorageServer::handle_verify(proto::VerifyRe
       append_record(*response.mutable_corrupt_fragments(), id);
     }
   }
+  *response.mutable_space() = store_.get_space();
   co_return response;
 }
 

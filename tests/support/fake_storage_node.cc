@@ -141,6 +141,7 @@ FakeStorageNode::RawReplyTask FakeStorageNode::handle_read(rpc::Received<std::st
 Task<Result<proto::VerifyResponse>> FakeStorageNode::handle_verify(proto::VerifyRequest request) {
   CO_ASSIGN_OR_RETURN(const auto names, parse_records<FragmentId>(request.fragments()));
   proto::VerifyResponse response;
+  *response.mutable_space() = get_space();
   for (const FragmentId& fragment : names) {
     verified_fragments.push_back(fragment);
     if (fragments.contains(fragment) && fragment_seeds_.contains(fragment) &&

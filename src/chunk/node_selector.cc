@@ -69,7 +69,11 @@ Task<Result<Placement>> NodeSelector::choose_responsive_placement(proto::SpaceCl
         excluded.push_back(node);
       }
     }
-    CO_ASSIGN_OR_RETURN(const Placement placement, choose_placement(space_class, excluded));
+    Result<Placement> result = choose_placement(space_class, excluded);
+    if (has_error(result, ErrorCode::kNoSpace) && co_await prober_.wait_for_probes()) {
+      result = choose_placement(space_class, excluded);
+    }
+    CO_ASSIGN_OR_RETURN(const Placement placement, std::move(result));
     if (std::ranges::none_of(placement, needs_probe)) {
       co_return placement;
     }
@@ -151,6 +155,14 @@ bool NodeSelector::accepts_writes(NodeId node) const {
          !is_suspect(node);
 }
 
+bool NodeSelector::has_full_node(const Placement& placement) const {
+  table_.update(cluster_, failures_.get_probed_nodes());
+  return std::ranges::any_of(placement, [&](NodeId node) {
+    const auto entry = table_.get_nodes().find(node);
+    return entry != table_.get_nodes().end() && is_known_full(entry->second);
+  });
+}
+
 ClusterSpace NodeSelector::get_space() const {
   table_.update(cluster_, failures_.get_probed_nodes());
   ClusterSpace space = table_.get_space();
@@ -182,8 +194,16 @@ bool NodeSelector::is_eligible(const NodeTable::Node& node, const Constraints& c
   return (constraints.allows_suspect || !is_suspect(id)) &&
          (constraints.allows_unresponsive || !failures_.is_unresponsive(id)) &&
          (constraints.allows_down || node.is_up) &&
-         (constraints.allows_full || node.has_space(constraints.space_class, now)) &&
+         (constraints.allows_full ||
+          (node.has_space(constraints.space_class, now) &&
+           (constraints.space_class != proto::SPACE_CLASS_USER || !is_known_full(node)))) &&
+         (constraints.headroom_bytes == 0 || node.has_headroom(constraints.headroom_bytes)) &&
          std::ranges::find(constraints.excluded, id) == constraints.excluded.end();
+}
+
+// The report of a suspect may be outdated, and must not turn a wait for it into kNoSpace.
+bool NodeSelector::is_known_full(const NodeTable::Node& node) const {
+  return node.is_full() && !is_suspect(node.location.node);
 }
 
 bool NodeSelector::is_rack_suspect(uint32_t rack_index) const {
@@ -239,8 +259,11 @@ void NodeSelector::fill_from_nodes(SpreadSelection& selection, std::span<const N
   }
 }
 
+// The rack limit counts more than headroom, and both count more than the copyset.
 void NodeSelector::fill_from_copysets(SpreadSelection& selection, size_t copyset_index,
-                                      const Constraints& constraints) {
+                                      Constraints constraints) {
+  const bool is_client_data = constraints.space_class == proto::SPACE_CLASS_USER;
+  constraints.headroom_bytes = is_client_data ? table_.get_headroom_bytes() : 0;
   const std::vector<Copyset>& copysets = table_.get_copysets();
   fill_from_nodes(selection, copysets[copyset_index], constraints, get_rack_limit());
   if (selection.is_complete()) {
@@ -251,6 +274,21 @@ void NodeSelector::fill_from_copysets(SpreadSelection& selection, size_t copyset
     const Copyset& copyset = copysets[(copyset_index + offset) % copysets.size()];
     substitutes.insert(substitutes.end(), copyset.begin(), copyset.end());
   }
+  if (is_client_data) {
+    prober_.start_probes(substitutes);
+  }
+  do {
+    fill_from_nodes(selection, substitutes, constraints, get_rack_limit());
+    if (selection.is_complete()) {
+      return;
+    }
+    SpreadSelection extended = selection;
+    fill_from_nodes(extended, list_active_nodes(), constraints, get_rack_limit());
+    if (extended.is_complete()) {
+      selection = std::move(extended);
+      return;
+    }
+  } while (std::exchange(constraints.headroom_bytes, 0) != 0);
   fill_from_nodes(selection, substitutes, constraints, kFragmentCount);
 }
 
@@ -284,6 +322,9 @@ Status NodeSelector::fill_from_cluster(SpreadSelection& selection, Constraints c
     constraints.allows_full = true;
     fill_from_nodes(with_full_nodes, nodes, constraints, kFragmentCount);
     if (with_full_nodes.is_complete()) {
+      if (constraints.space_class == proto::SPACE_CLASS_USER) {
+        prober_.start_probes(nodes);
+      }
       return make_error(ErrorCode::kNoSpace, "{} storage hosts have space, expected {}",
                         selection.get_nodes().size(), kFragmentCount);
     }

@@ -7,6 +7,7 @@
 
 #include "chunk/failure_detector.h"
 #include "chunk/node_table.h"
+#include "chunk/space_prober.h"
 #include "protocol/cluster_client.h"
 #include "protocol/map_types.h"
 
@@ -25,7 +26,8 @@ class NodeSelector {
                                      std::span<const NodeId> excluded = {});
 
   // As choose_placement(), but uses an unresponsive node only after it has answered a new probe.
-  // The other fragments of the stripe would otherwise be garbage.
+  // The other fragments of the stripe would otherwise be garbage. It also waits for the probes of
+  // full nodes before it fails with kNoSpace.
   Task<Result<Placement>> choose_responsive_placement(proto::SpaceClass space_class);
 
   bool has_unresponsive_node(const Placement& placement) const;
@@ -54,6 +56,12 @@ class NodeSelector {
 
   // Whether `node` is active and not suspect.
   bool accepts_writes(NodeId node) const;
+
+  // Whether a node of `placement` is known to have no space for client data.
+  bool has_full_node(const Placement& placement) const;
+
+  // The bytes of client data that this thread may have in flight to one node, as of get_space().
+  uint64_t get_window_bytes() const { return table_.get_window_bytes(); }
 
   // With fewer than 11 hosts, this is the sum of their space: writes then wait for hosts.
   ClusterSpace get_space() const;
@@ -84,6 +92,7 @@ class NodeSelector {
   struct Constraints {
     proto::SpaceClass space_class;
     std::span<const NodeId> excluded;
+    uint64_t headroom_bytes = 0;  // If it is not 0, see NodeTable::Node::has_headroom().
     bool allows_suspect = false;
     bool allows_unresponsive = false;
     bool allows_down = false;
@@ -105,13 +114,14 @@ class NodeSelector {
   void fill_from_nodes(SpreadSelection& selection, std::span<const NodeId> nodes,
                        const Constraints& constraints, size_t max_rack_limit);
   void fill_from_copysets(SpreadSelection& selection, size_t copyset_index,
-                          const Constraints& constraints);
+                          Constraints constraints);
   Status fill_from_cluster(SpreadSelection& selection, Constraints constraints);
 
   NodeLocation get_location(NodeId node) const;
   std::vector<NodeId> list_active_nodes() const;
   size_t choose_copyset(const Constraints& constraints);
   bool is_eligible(const NodeTable::Node& node, const Constraints& constraints, Instant now) const;
+  bool is_known_full(const NodeTable::Node& node) const;
   bool is_rack_suspect(uint32_t rack_index) const;
   double measure_free_fraction(size_t copyset_index, const Constraints& constraints) const;
   size_t find_closest_copyset(const Placement& placement) const;
@@ -120,6 +130,7 @@ class NodeSelector {
   ClusterClient& cluster_;
   mutable NodeTable table_;  // Follows the view lazily.
   FailureDetector failures_;
+  SpaceProber prober_{cluster_, table_, failures_};
   std::array<ActiveCopyset, 4> active_copysets_;
 };
 

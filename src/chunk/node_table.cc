@@ -10,6 +10,10 @@ namespace {
 constexpr Duration kMinReportLifetime = 2s;
 constexpr Duration kRejectionLifetime = 250ms;
 
+// A thread has this part of a node's mean available bytes in flight. The rest is for other threads.
+constexpr uint64_t kWindowDivisor = 4;
+constexpr uint64_t kMaxHeadroomBytes = 4 * kMiB;
+
 // ClusterView::live_bytes may omit the writes of this period, if they are many.
 constexpr Duration kLiveBytesAge = 3s;
 
@@ -30,8 +34,20 @@ bool NodeTable::Node::has_space(proto::SpaceClass space_class, Instant now) cons
   if (space_class < proto::SPACE_CLASS_USER && space.capacity_bytes() > 0) {
     return has_space_for(space_class, space);
   }
-  // `user_available_bytes` may be 0 for a moment, and the next report may take seconds.
   return get_free_bytes() > 0 || space.capacity_bytes() == 0;
+}
+
+// Above the low watermark, cleaning may never make room for the large write that was rejected.
+bool NodeTable::Node::is_full() const {
+  const auto available_bytes = static_cast<double>(space.user_available_bytes());
+  const auto capacity_bytes = static_cast<double>(space.capacity_bytes());
+  return capacity_bytes > 0 &&
+         available_bytes <= (space.rejects_writes() ? kLowFreeWatermark * capacity_bytes : 0);
+}
+
+bool NodeTable::Node::has_headroom(uint64_t headroom_bytes) const {
+  return space.capacity_bytes() == 0 ||
+         (!is_full() && space.user_available_bytes() >= headroom_bytes);
 }
 
 void NodeTable::update(const ClusterClient& cluster, std::span<const NodeId> suspects) {
@@ -132,6 +148,11 @@ void NodeTable::record_rejection(NodeId node, proto::SpaceClass space_class) {
   if (const auto position = nodes_.find(node); position != nodes_.end()) {
     position->second.rejected_class = space_class;
     position->second.rejection_expiry = get_time() + kRejectionLifetime;
+    if (space_class >= proto::SPACE_CLASS_USER) {
+      proto::NodeSpace space = position->second.space;
+      space.set_user_available_bytes(0);
+      record_space(node, space);
+    }
   }
 }
 
@@ -184,6 +205,14 @@ ClusterSpace NodeTable::get_space() const {
   space.available_bytes = subtract_saturating(available_bytes_, surplus_bytes_);
   space.is_at_live_limit = used_bytes_ >= used_limit_;
   return space;
+}
+
+uint64_t NodeTable::get_window_bytes() const {
+  return get_space().available_bytes / (kWindowDivisor * std::max<size_t>(nodes_.size(), 1));
+}
+
+uint64_t NodeTable::get_headroom_bytes() const {
+  return std::min(get_window_bytes(), kMaxHeadroomBytes);
 }
 
 bool NodeTable::has_outage(const ClusterClient& cluster) {

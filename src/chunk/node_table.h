@@ -27,7 +27,10 @@ class NodeTable {
 
     uint64_t get_free_bytes() const;
     double get_free_fraction() const;
+    // Client data also needs a node that is not full.
     bool has_space(proto::SpaceClass space_class, Instant now) const;
+    bool is_full() const;  // For client data.
+    bool has_headroom(uint64_t headroom_bytes) const;
   };
 
   // Applies the view of `cluster`, and the nodes that do not answer, if they have changed.
@@ -42,8 +45,12 @@ class NodeTable {
   const std::vector<Copyset>& get_copysets() const { return copysets_; }
   size_t get_rack_count() const { return rack_count_; }
 
+  // The available bytes with which a node can take the client data that is in flight.
+  uint64_t get_headroom_bytes() const;
+
   // See NodeSelector.
   ClusterSpace get_space() const;
+  uint64_t get_window_bytes() const;
   bool has_outage(const ClusterClient& cluster);
 
  private:

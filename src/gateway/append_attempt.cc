@@ -59,6 +59,7 @@ void AppendAttempt::handle_reply(uint32_t fragment_index,
     log_debug("append failed", {{"node", node}, {"error", result.error()}});
     placer_.record_failure(*placement_, node);
     has_failed_ = true;
+    was_rejected_ |= has_error(result, ErrorCode::kNoSpace);
     has_timed_out_ |= has_error(result, ErrorCode::kTimeout);
     ended_.notify_all();
     return;

@@ -19,6 +19,7 @@ class AppendAttempt {
   // Whether all 11 fragments are durable.
   bool is_complete() const { return durable_fragments_ == kAllFragmentsMask; }
   bool has_failed() const { return has_failed_; }
+  bool was_rejected() const { return was_rejected_; }  // By a full node.
   bool has_timed_out() const { return has_timed_out_; }
 
   // Records in the groups of `batch` where this complete attempt has stored them.
@@ -55,6 +56,7 @@ class AppendAttempt {
   FragmentMask durable_fragments_ = 0;
   FragmentIncarnations incarnations_{};
   bool has_failed_ = false;
+  bool was_rejected_ = false;
   bool has_timed_out_ = false;
   std::array<AppendCall, kFragmentCount> calls_;
 };

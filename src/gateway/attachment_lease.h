@@ -51,11 +51,10 @@ struct AttachmentLease : ListHook, std::enable_shared_from_this<AttachmentLease>
 
   TailHandover handover;
   Version requested_destage_version;  // The entries up to it are destaged at once.
-  WaitQueue capacity_changed;         // See Destager::wait_for_capacity().
+  WaitQueue capacity_changed;         // Notified by the Destager and the SpaceThrottle.
   WritePacer::Account pacer_account;
-  // Each is held by the volume's first write among those that wait for the resource.
-  Semaphore buffer_lock{1};
-  Semaphore throttle_lock{1};
+  uint64_t finish_tag = 0;   // Of its last write in the SpaceThrottle.
+  Semaphore buffer_lock{1};  // Held by the first of the volume's writes that wait for admission.
   // Shared with the Volume until the lease ends, after which that may be on another thread.
   std::shared_ptr<WaitQueue> state_changed;
 };

@@ -29,8 +29,9 @@ Task<Status> write_user_chunk(ObjectIo& io, Session& session, std::span<const By
 
 }  // namespace
 
-DirectWriter::DirectWriter(IoJobRunner run_job, NodeSelector& nodes, Committer& committer)
-    : run_job_(std::move(run_job)), nodes_(nodes), committer_(committer) {}
+DirectWriter::DirectWriter(IoJobRunner run_job, NodeSelector& nodes, Committer& committer,
+                           SpaceThrottle& throttle)
+    : run_job_(std::move(run_job)), nodes_(nodes), committer_(committer), throttle_(throttle) {}
 
 void DirectWriter::submit(BlockWrite& write) {
   const AttachmentLease& lease = *write.lease;
@@ -75,13 +76,15 @@ Task<> DirectWriter::write_chunk(Queue& queue) {
            block_count + queue.waiting.front()->block_count <= kTargetChunkBlockCount);
   queue.waiting_block_count -= block_count;
 
+  bool is_stored = false;
   while (true) {
     if (group.lease->is_ended) {
       group.finish_writes(BlockWrite::Outcome::kNotApplied);
       break;
     }
     const Status status = co_await store_blocks(blocks, group);
-    if (status) {
+    is_stored = status.has_value();
+    if (is_stored) {
       committer_.submit(std::move(group));
       break;
     }
@@ -91,6 +94,7 @@ Task<> DirectWriter::write_chunk(Queue& queue) {
     }
     co_await sleep_for(kRetryDelay);
   }
+  throttle_.record_end(block_count, is_stored);
   --queue.active_chunk_count;
   start_callback_.schedule_last();
 }

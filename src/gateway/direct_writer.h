@@ -5,6 +5,7 @@
 
 #include "chunk/io_job.h"
 #include "gateway/committer.h"
+#include "gateway/space_throttle.h"
 
 namespace caldera {
 
@@ -12,7 +13,8 @@ namespace caldera {
 // Committer. Writes of one lease that wait together share a chunk, as do the slices of one request.
 class DirectWriter {
  public:
-  DirectWriter(IoJobRunner run_job, NodeSelector& nodes, Committer& committer);
+  DirectWriter(IoJobRunner run_job, NodeSelector& nodes, Committer& committer,
+               SpaceThrottle& throttle);
 
   // `write` lies within one range, and fits in one chunk.
   void submit(BlockWrite& write);
@@ -33,6 +35,7 @@ class DirectWriter {
   IoJobRunner run_job_;
   NodeSelector& nodes_;
   Committer& committer_;
+  SpaceThrottle& throttle_;
   std::map<QueueKey, Queue> queues_;
   Callback start_callback_{[this] { start_chunks(); }};
   TaskScope chunks_;

@@ -21,8 +21,11 @@ Result<std::shared_ptr<const Placement>> JournalPlacer::place_batch(uint32_t blo
 }
 
 Task<Result<std::shared_ptr<const Placement>>> JournalPlacer::place_retry(uint32_t block_count) {
-  CO_RETURN_IF_ERROR(update_placement());
-  if (io_.nodes.has_unresponsive_node(*placement_)) {
+  const Status status = update_placement();
+  if (!status && !has_error(status, ErrorCode::kNoSpace)) {
+    co_return std::unexpected(status.error());
+  }
+  if (!status || io_.nodes.has_unresponsive_node(*placement_)) {
     CO_ASSIGN_OR_RETURN(const Placement placement,
                         co_await io_.nodes.choose_responsive_placement(proto::SPACE_CLASS_USER));
     set_placement(placement);
@@ -82,7 +85,7 @@ Status JournalPlacer::update_placement() {
   review_after_view_change();
   const auto accepts_writes = [&](NodeId node) { return io_.nodes.accepts_writes(node); };
   // If no placement is free of suspects, the current one is kept for a while.
-  if (placement_ && placement_budget_bytes_ > 0 &&
+  if (placement_ && placement_budget_bytes_ > 0 && !io_.nodes.has_full_node(*placement_) &&
       (std::ranges::all_of(*placement_, accepts_writes) || get_time() < placement_review_time_)) {
     return {};
   }

@@ -17,7 +17,8 @@ class JournalPlacer {
   // its segments may be appended to. Fails as NodeSelector::choose_placement() does.
   Result<std::shared_ptr<const Placement>> place_batch(uint32_t block_count);
 
-  // The same for a batch that was sent before. It fails if a needed node does not answer a probe.
+  // The same for a batch that was sent before, or found no placement. It fails if a needed node
+  // does not answer a probe.
   Task<Result<std::shared_ptr<const Placement>>> place_retry(uint32_t block_count);
 
   bool uses_node(NodeId node) const {

@@ -75,11 +75,11 @@ bool has_live_lease(const JournalBatch& batch) {
 
 }  // namespace
 
-JournalWriter::JournalWriter(ObjectIo& io, Committer& committer, SpaceShare& space_share,
+JournalWriter::JournalWriter(ObjectIo& io, Committer& committer, SpaceThrottle& throttle,
                              JournalOptions options)
     : io_(io),
       committer_(committer),
-      space_share_(space_share),
+      throttle_(throttle),
       options_(options),
       placer_(io),
       hedge_budget_(kHedgesPerBatch, kHedgeBurstSize) {}
@@ -132,6 +132,7 @@ Task<> JournalWriter::run_batch(Instant start_time) {
   pacer_.record_batch(
       {start_time, writing_volume_count_, batch.block_count, queue_.get_active_flow_count()});
   const Status status = co_await store_batch(batch);
+  throttle_.record_end(batch.block_count, status.has_value());
   for (WriteGroup& group : batch.groups) {
     if (status) {
       committer_.submit(std::move(group));
@@ -186,25 +187,31 @@ Task<Status> JournalWriter::store_batch(JournalBatch& batch) {
     }
     // A rejected attempt leaves its other fragments as garbage, which causes more rejections.
     if (attempt_count > 0 && std::ranges::all_of(attempts, &AppendAttempt::has_failed) &&
-        space_share_.get_delay(io_.nodes.get_space(), get_cached_time()) > kMaxRetryShareDelay) {
+        throttle_.get_share().get_delay(io_.nodes.get_space(), get_cached_time()) >
+            kMaxRetryShareDelay) {
       attempts.clear();
       co_await sleep_for(kMaxRetryShareDelay / 2);
       first_attempt_time = get_cached_time();
       continue;
     }
     if (attempts.size() == kMaxAttemptCount) {
+      if (std::ranges::all_of(attempts, &AppendAttempt::was_rejected)) {
+        co_return make_error(ErrorCode::kNoSpace, "full nodes rejected {} attempts",
+                             attempts.size());
+      }
       cancel_newer_attempts(attempts);
     }
     if (auto placement = attempt_count == 0 ? placer_.place_batch(batch.block_count)
                                             : co_await placer_.place_retry(batch.block_count)) {
       if (std::exchange(was_sent, true)) {
         kResentBytes.add(uint64_t{batch.block_count} * kBlockSize);
-        space_share_.record_write(batch.block_count);
+        throttle_.get_share().record_write(batch.block_count);
       }
       attempts.emplace_back(io_, placer_, *std::move(placement), attempt_ended)
           .send_batch(batch, options_.max_segment_block_count, timeout);
     } else if (std::ranges::all_of(attempts, &AppendAttempt::has_failed)) {
-      if (has_error(placement, ErrorCode::kNoSpace)) {
+      // Only a retry has waited for the probes of the full nodes.
+      if (attempt_count > 0 && has_error(placement, ErrorCode::kNoSpace)) {
         co_return std::unexpected(placement.error());
       }
       attempts.clear();  // Their segments would block destages and reclamation.

@@ -5,7 +5,7 @@
 #include "gateway/batch_pacer.h"
 #include "gateway/committer.h"
 #include "gateway/options.h"
-#include "gateway/space_share.h"
+#include "gateway/space_throttle.h"
 
 namespace caldera {
 
@@ -16,7 +16,7 @@ namespace caldera {
 // first complete attempt is committed, and the others are garbage.
 class JournalWriter {
  public:
-  JournalWriter(ObjectIo& io, Committer& committer, SpaceShare& space_share,
+  JournalWriter(ObjectIo& io, Committer& committer, SpaceThrottle& throttle,
                 JournalOptions options);
 
   void submit(BlockWrite& write) {
@@ -44,7 +44,7 @@ class JournalWriter {
 
   ObjectIo& io_;
   Committer& committer_;
-  SpaceShare& space_share_;
+  SpaceThrottle& throttle_;
   JournalOptions options_;
   WriteQueue queue_;
   uint64_t min_batch_size_ = 1;  // In blocks, as of the last start_batch().

@@ -10,8 +10,8 @@ namespace caldera {
 // A token bucket that keeps a gateway's writes and retries within compute_share_rate().
 class SpaceShare {
  public:
-  // Returns how long the next write must wait, if `space` stays the same.
-  Duration get_delay(const ClusterSpace& space, Instant now);
+  // Returns how long a write of `block_count` blocks must wait, if `space` stays the same.
+  Duration get_delay(const ClusterSpace& space, Instant now, uint64_t block_count = 0);
 
   void record_write(uint64_t block_count) { debt_block_count_ += static_cast<double>(block_count); }
 

@@ -17,10 +17,8 @@ const Counter kThrottledWrites("space_throttled_writes");
 
 constexpr Duration kNoSpaceRetryDelay = 50ms;
 constexpr int kGarbageTimeoutFactor = 6;
-constexpr Duration kMinThrottleDelay = 2ms;  // Shorter delays accumulate.
 // A paced write checks its delay at this interval, because the rate changes with the buffer's fill.
 constexpr Duration kPacingInterval = 1ms;
-constexpr Duration kShareInterval = 10ms;  // The same for a gateway's share of the free space.
 
 bool is_within_one_range(const BlockWrite& write) {
   const uint64_t range_block_count = write.lease->view->get_range_block_count();
@@ -35,20 +33,19 @@ WritePath::WritePath(MapContext& context, const IoJobRunner& run_job, const Gate
     : nodes_(context.io.nodes),
       direct_write_block_count_(options.direct_write_block_count),
       no_space_timeout_(options.no_space_timeout),
+      throttle_(nodes_),
       destager_(context, run_job, options),
       committer_(context.io.cluster, destager_),
-      journal_writer_(context.io, committer_, space_share_, options.journal),
-      direct_writer_(run_job, nodes_, committer_) {}
+      journal_writer_(context.io, committer_, throttle_, options.journal),
+      direct_writer_(run_job, nodes_, committer_, throttle_) {}
 
 bool WritePath::try_submit(BlockWrite& write) {
   const ClusterSpace space = nodes_.get_space();
-  if (is_out_of_space() || is_critical(space) || space.is_at_live_limit ||
-      !destager_.has_capacity(*write.lease)) {
+  if (is_out_of_space() || space.is_at_live_limit || !destager_.has_capacity(*write.lease)) {
     return false;
   }
   if (destager_.get_write_delay(*write.lease) > Duration::zero() ||
-      space_share_.get_delay(space, get_cached_time()) > Duration::zero() ||
-      !write.lease->buffer_lock.try_acquire()) {
+      !throttle_.is_open(space, write.block_count) || !write.lease->buffer_lock.try_acquire()) {
     return false;
   }
   submit(write);
@@ -59,11 +56,6 @@ Task<std::optional<Outcome>> WritePath::submit_when_admitted(BlockWrite& write,
                                                              Outcome previous_outcome) {
   AttachmentLease& lease = *write.lease;
   bool lacks_space = previous_outcome == Outcome::kNoSpace;
-  if (!lacks_space && !write.data.empty() && is_critical(nodes_.get_space())) {
-    const Instant start_time = get_time();
-    co_await throttle_write(write);
-    kThrottleStage.add(get_time() - start_time);
-  }
   bool adds_data = false;
   if (nodes_.get_space().is_at_live_limit) {
     adds_data = co_await has_unmapped_blocks(write);
@@ -74,7 +66,7 @@ Task<std::optional<Outcome>> WritePath::submit_when_admitted(BlockWrite& write,
         co_return Outcome::kNoSpace;
       }
       co_await sleep_for(kNoSpaceRetryDelay);
-    } else if (co_await wait_for_buffer(write)) {
+    } else if (co_await wait_for_admission(write, previous_outcome == Outcome::kNoSpace)) {
       submit(write);
       co_return std::nullopt;
     } else {
@@ -84,28 +76,53 @@ Task<std::optional<Outcome>> WritePath::submit_when_admitted(BlockWrite& write,
   co_return Outcome::kNotApplied;
 }
 
+// Fails as wait_for_buffer() does. A retry has had its turn within its volume, and its delay.
+Task<bool> WritePath::wait_for_admission(const BlockWrite& write, bool is_retry) {
+  if (write.data.empty()) {
+    co_return co_await wait_for_buffer(write);
+  }
+  AttachmentLease& lease = *write.lease;
+  const Instant start_time = get_cached_time();
+  bool is_throttled = !throttle_.is_open(nodes_.get_space(), write.block_count);
+  const ScopeExit record_wait([&] {
+    if (const Duration duration = get_cached_time() - start_time; is_throttled) {
+      kThrottledWrites.add();
+      kThrottleStage.add(duration);
+    } else if (duration > Duration::zero()) {
+      kBackpressureStage.add(duration);
+    }
+  });
+  Semaphore::Permit lock;
+  if (!is_retry) {
+    lock = co_await lease.buffer_lock.acquire();
+  }
+  while (co_await wait_for_buffer(write)) {
+    if (throttle_.is_open(nodes_.get_space(), write.block_count)) {
+      co_return true;
+    }
+    is_throttled = true;
+    SpaceThrottle::Pacing pacing = SpaceThrottle::Pacing::kNone;
+    if (!std::exchange(is_retry, true)) {
+      pacing = co_await choose_pacing(write);
+    }
+    co_await throttle_.wait_for_turn(lease, write.block_count, pacing);
+    if (!lease.is_ended && destager_.has_capacity(lease)) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
 // Returns false if the lease has ended, or if destages lack the space to make room.
 Task<bool> WritePath::wait_for_buffer(const BlockWrite& write) {
   AttachmentLease& lease = *write.lease;
-  const Instant start_time = get_time();
   const bool has_data = !write.data.empty();
-  Semaphore::Permit lock = lease.buffer_lock.try_acquire();
-  bool has_waited = has_data && !lock;
-  if (has_waited) {
-    lock = co_await lease.buffer_lock.acquire();
-  }
-  const ScopeExit record_wait([&] {
-    if (has_waited) {
-      kBackpressureStage.add(get_time() - start_time);
-    }
-  });
-  for (; !lease.is_ended; has_waited = true) {
+  while (!lease.is_ended) {
     if (destager_.has_capacity(lease) || (!has_data && destager_.has_reserve_for_zeros(lease))) {
-      const Duration share_delay = space_share_.get_delay(nodes_.get_space(), get_cached_time());
-      if (destager_.get_write_delay(lease) + share_delay == Duration::zero() || !has_data) {
+      if (destager_.get_write_delay(lease) == Duration::zero() || !has_data) {
         co_return true;
       }
-      co_await sleep_for(share_delay > Duration::zero() ? kShareInterval : kPacingInterval);
+      co_await sleep_for(kPacingInterval);
     } else if (destager_.is_out_of_space()) {
       break;
     } else {
@@ -134,7 +151,7 @@ void WritePath::submit(BlockWrite& write) {
   lease.pending_entry_count += write.entry_count;
   const uint64_t data_block_count = write.data.empty() ? 0 : write.block_count;
   destager_.record_write(lease, write.entry_count, data_block_count);
-  space_share_.record_write(data_block_count);
+  throttle_.record_start(data_block_count);
 }
 
 // A write whose blocks cannot be looked up counts as an overwrite.
@@ -160,8 +177,10 @@ Task<bool> WritePath::is_overwrite_in_outage(const BlockWrite& write) {
 // The timeout restarts whenever reclamation makes progress.
 Task<bool> WritePath::should_wait_for_space(BlockWrite& write) {
   const bool waits_for_nodes = co_await is_overwrite_in_outage(write);
+  const bool adds_data = co_await has_unmapped_blocks(write);
   const Instant now = get_time();
-  if (now < fail_fast_end_time_ && !waits_for_nodes) {
+  Instant& fail_fast_end_time = adds_data ? unmapped_fail_fast_end_time_ : fail_fast_end_time_;
+  if (now < fail_fast_end_time && !waits_for_nodes) {
     co_return false;
   }
   if (!write.min_used_bytes) {
@@ -178,32 +197,30 @@ Task<bool> WritePath::should_wait_for_space(BlockWrite& write) {
       destage.append_time <= write.wait_start_time) {
     write.reclamation_time = std::max(write.reclamation_time, destage.end_time);
   }
+  // Other writes may take the freed space at once. An overwrite needs no more than that.
+  if (!adds_data) {
+    write.reclamation_time = std::max(write.reclamation_time, throttle_.get_last_store_time());
+  }
   // Running compactions may hide their progress behind their own copies.
   const Duration timeout =
       no_space_timeout_ * (has_much_garbage(nodes_.get_space()) ? kGarbageTimeoutFactor : 1);
   if (now < write.reclamation_time + timeout) {
     co_return true;
   }
-  fail_fast_end_time_ = now + no_space_timeout_ / 10;
+  unmapped_fail_fast_end_time_ = fail_fast_end_time = now + no_space_timeout_ / 10;
   co_return false;
 }
 
-// Each delay is computed when its write is next, so the queue speeds up as soon as space returns.
-// The volumes take turns, so a deep queue delays another volume by one write.
-Task<> WritePath::throttle_write(const BlockWrite& write) {
-  kThrottledWrites.add();
-  const bool conserves_space = co_await is_overwrite_in_outage(write);
-  const Semaphore::Permit volume_lock = co_await write.lease->throttle_lock.acquire();
-  const Semaphore::Permit lock = co_await throttle_lock_.acquire();
-  if (write.lease->is_ended || get_time() < fail_fast_end_time_) {
-    co_return;
+// A write that will fail at once has no delay.
+Task<SpaceThrottle::Pacing> WritePath::choose_pacing(const BlockWrite& write) {
+  if (co_await is_overwrite_in_outage(write)) {
+    co_return SpaceThrottle::Pacing::kConserving;
   }
-  if (next_admission_time_ > get_time() + kMinThrottleDelay) {
-    co_await sleep_until(next_admission_time_);
+  bool fails_fast = get_time() < fail_fast_end_time_;
+  if (!fails_fast && get_time() < unmapped_fail_fast_end_time_) {
+    fails_fast = co_await has_unmapped_blocks(write);
   }
-  next_admission_time_ =
-      std::max(next_admission_time_, get_time()) +
-      compute_write_delay(nodes_.get_space(), write.block_count, conserves_space);
+  co_return fails_fast ? SpaceThrottle::Pacing::kNone : SpaceThrottle::Pacing::kNormal;
 }
 
 }  // namespace caldera

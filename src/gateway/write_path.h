@@ -2,8 +2,7 @@
 
 #include "gateway/direct_writer.h"
 #include "gateway/journal_writer.h"
-#include "gateway/space_share.h"
-#include "runtime/semaphore.h"
+#include "gateway/space_throttle.h"
 
 namespace caldera {
 
@@ -39,16 +38,17 @@ class WritePath {
   Task<bool> has_unmapped_blocks(const BlockWrite& write);
   Task<bool> is_overwrite_in_outage(const BlockWrite& write);
   Task<bool> should_wait_for_space(BlockWrite& write);
+  Task<bool> wait_for_admission(const BlockWrite& write, bool is_retry);
   Task<bool> wait_for_buffer(const BlockWrite& write);
-  Task<> throttle_write(const BlockWrite& write);
+  Task<SpaceThrottle::Pacing> choose_pacing(const BlockWrite& write);
 
   NodeSelector& nodes_;
   uint32_t direct_write_block_count_;
   Duration no_space_timeout_;
-  SpaceShare space_share_;
-  Semaphore throttle_lock_{1};
-  Instant next_admission_time_;
-  Instant fail_fast_end_time_;  // Until then, a write without space fails at once.
+  SpaceThrottle throttle_;
+  // Until then, a write without space fails at once: any write, or only one to unmapped blocks.
+  Instant fail_fast_end_time_;
+  Instant unmapped_fail_fast_end_time_;
   std::list<BlockWrite> free_writes_;
   Destager destager_;
   Committer committer_;

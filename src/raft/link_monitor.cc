@@ -28,6 +28,11 @@ constexpr int kDelayIntervalsPerToleranceHalving = 6;
 constexpr Duration kMaxCountedPause = 100ms;
 constexpr uint32_t kStarvedWaitPercent = 70;
 
+// Such a node may never be idle during a measurement. Each of its pings then spans the iteration
+// that sends it, the one in which the reply arrives, and the one that reads it.
+constexpr uint32_t kSaturatedBusyPercent = 70;
+constexpr int kLoopIterationsPerPing = 3;
+
 // If all nodes lack CPU, the pauses follow the leadership. This limits how often that moves.
 constexpr Duration kMinIntervalBetweenStarvedNodes = 20s;
 
@@ -41,10 +46,12 @@ bool has_much_worse_links(const proto::LinkMeasurement& own, const proto::LinkMe
   // A paused peer delays the pings of this node, but need not see that in its own.
   const Duration longest_pause = std::max<Duration>(own_pause, other.longest_pause_us() * 1us);
   // The more a node waits for a CPU, the more of a pause even its fastest ping includes.
-  const Duration included_pause = own_pause * own.cpu_wait_percent() / 100;
+  const Duration included_pause = own.busy_percent() >= kSaturatedBusyPercent
+                                      ? kLoopIterationsPerPing * own_pause
+                                      : own_pause * own.cpu_wait_percent() / 100;
   return own.min_round_trip_us() > 2 * other.min_round_trip_us() + (2ms + included_pause) / 1us ||
-         own.weighted_round_trip_us() >
-             4 * other.weighted_round_trip_us() + (25ms + longest_pause) / 1us;
+         own.weighted_round_trip_us() > 4 * other.weighted_round_trip_us() +
+                                            (25ms + std::max(longest_pause, included_pause)) / 1us;
 }
 
 }  // namespace
@@ -119,14 +126,15 @@ Task<proto::LinkMeasurement> LinkMonitor::measure_pauses(Duration duration) {
     longest_pause = std::max(longest_pause, delay + kPauseProbeInterval);
     total_delay += std::min(delay, kMaxCountedPause);
   }
-  const Duration wait_duration =
-      total_delay - std::min(total_delay, get_cpu_time_() - start_cpu_time);
+  const Duration cpu_duration = get_cpu_time_() - start_cpu_time;
+  const Duration busy_duration = std::max(total_delay, cpu_duration);
   // A pause just before may have delayed the request for this measurement.
   const Duration recent_pause =
       long_pause_time_ > start_time - kEvidenceDuration ? max_delay_ : get_scheduling_delay();
   proto::LinkMeasurement result;
   result.set_longest_pause_us(std::max(longest_pause, recent_pause) / 1us);
-  result.set_cpu_wait_percent(100 * wait_duration / (get_time() - start_time));
+  result.set_cpu_wait_percent(100 * (busy_duration - cpu_duration) / (get_time() - start_time));
+  result.set_busy_percent(100 * busy_duration / (get_time() - start_time));
   co_return result;
 }
 
@@ -232,6 +240,7 @@ Task<> LinkMonitor::compare_with_peer(std::vector<std::string> peers, Symptom sy
     log_warning("raft_node_speed_changed",
                 {{"is_slow", is_slow},
                  {"cpu_wait_percent", result.cpu_wait_percent()},
+                 {"busy_percent", result.busy_percent()},
                  {"min_round_trip_us", result.min_round_trip_us()},
                  {"weighted_round_trip_us", result.weighted_round_trip_us()},
                  {"peer", peers.front()},

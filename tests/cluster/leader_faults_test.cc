@@ -27,8 +27,7 @@ class LeaderFaultTest : public GatewayFixture, public testing::WithParamInterfac
       options.network.min_latency = latency.value_or(1ms);
       options.network.max_latency = options.network.min_latency * 3 / 2;
     }
-    cluster.emplace(GetParam(), simulation::ClusterConfiguration{.metadata_node_count = 7},
-                    options);
+    cluster.emplace(GetParam(), configuration, options);
     ASSERT_TRUE(run(cluster->wait_until_ready()));
     ASSERT_TRUE(run(management::create_volumes(cluster->make_context(), {kVolume}, kMiB)));
     client = &connect(attach_volume(kVolume));
@@ -102,6 +101,7 @@ class LeaderFaultTest : public GatewayFixture, public testing::WithParamInterfac
     EXPECT_EQ(get_problems(), "");
   }
 
+  simulation::ClusterConfiguration configuration{.metadata_node_count = 7};
   nbd::Client* client = nullptr;
   Process* leader = nullptr;
   Instant request_time;
@@ -197,6 +197,28 @@ TEST_P(LastingLeaderFaultTest, LeadershipLeavesANodeThatRarelyRuns) {
     leader->resume();
     run_for(5ms);
   }
+  EXPECT_NE(&find_leader(), leader);
+}
+
+// The pauses count as CPU time, so each stands for one loop iteration. Any successor would have the
+// same work.
+TEST_P(LastingLeaderFaultTest, LeadershipLeavesABusyNodeOnlyIfItsLinksAreSlow) {
+  configuration.metadata.raft.get_cpu_time = [] { return get_time().time_since_epoch(); };
+  start_writes();
+  const auto run_busy_leader = [&](Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 20ms) {
+      leader->pause();
+      run_for(20ms);
+      leader->resume();
+      run_for(1us);
+    }
+  };
+  const uint64_t term = get_term();
+  run_busy_leader(10s);
+  ASSERT_EQ(get_term(), term);
+
+  get_links().set_host_delay(leader->get_name(), 100ms);
+  run_busy_leader(kMaxRelocationTime);
   EXPECT_NE(&find_leader(), leader);
 }
 

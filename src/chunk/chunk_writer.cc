@@ -88,7 +88,7 @@ class ChunkWriter::Upload {
     writer_.redirect_budget_.record_request();
     const auto interval = std::chrono::duration_cast<Duration>(
         kPutIntervalPerRow * get_row_count(output_.chunk.block_count) *
-        compute_pause_weight(nodes_.get_space().get_free_fraction()));
+        compute_pause_weight(nodes_.get_space().get_free_fraction() - get_cleaning_reserve()));
     TaskScope stores;
     for (uint32_t index = 0; index < kFragmentCount; ++index) {
       if (fragments_[index].empty()) {
@@ -169,6 +169,10 @@ class ChunkWriter::Upload {
 
   bool is_foreground() const { return space_class_ == proto::SPACE_CLASS_USER; }
 
+  double get_cleaning_reserve() const {
+    return space_class_ == proto::SPACE_CLASS_RECLAIM ? writer_.cleaning_reserve_ : 0;
+  }
+
   Task<> store_fragment(uint32_t index) {
     for (size_t attempt_count = 1;; ++attempt_count) {
       const NodeId node = output_.chunk.placement[index];
@@ -229,6 +233,7 @@ class ChunkWriter::Upload {
     request.set_space_class(space_class);
     request.set_cluster_used_fraction(
         static_cast<float>(1 - nodes_.get_space().get_free_fraction()));
+    request.set_cleaning_reserve(static_cast<float>(get_cleaning_reserve()));
     const rpc::Lane lane = is_foreground() ? rpc::Lane::kForegroundBulk : rpc::Lane::kBulk;
     PutResult result = co_await writer_.cluster_.call_node(
         node, methods::kPut, std::move(request), {fragments_[index]}, {kPutTimeout, lane});

@@ -51,12 +51,16 @@ class ChunkWriter {
                                                FragmentBuffers fragments,
                                                proto::SpaceClass space_class, NodeId destination);
 
+  // See PutRequest::cleaning_reserve.
+  void set_cleaning_reserve(double fraction) { cleaning_reserve_ = fraction; }
+
  private:
   class Upload;
 
   ClusterClient& cluster_;
   NodeSelector& nodes_;
   HedgeBudget redirect_budget_{0.25, 32};
+  double cleaning_reserve_ = 0;
 };
 
 }  // namespace caldera

@@ -37,6 +37,7 @@ constexpr double kLowRepairFreeFraction = 0.1;
 constexpr double kMinJournalFraction = 0.005;
 constexpr double kMaxJournalFraction = kHighFreeWatermark / 2;  // Below that watermark.
 constexpr double kReservePerJournalByte = 0.8;
+constexpr double kWriteReserveFactor = 1.25;
 
 // Two reserve units hold the map pages of a full disk, and a fragment of a relocated chunk.
 constexpr uint64_t kBaseReserveUnit = 1 * kMiB;
@@ -50,7 +51,6 @@ constexpr Duration kMaxWriteDelay = 1s;
 constexpr uint32_t kMaxUnlimitedGatewayCount = 4;
 // Three times the view's lag, which is a heartbeat interval plus a refresh interval.
 constexpr Duration kMinShareDuration = 6s;
-constexpr double kShareReserveFactor = 1.25;
 
 uint64_t get_reserve_unit(uint64_t capacity_bytes) {
   return std::min({kMaxReserveUnit, 2 * kBaseReserveUnit + capacity_bytes / 1024,
@@ -99,10 +99,27 @@ double compute_journal_reserve(double journal_fraction) {
   return std::max(reserve - kFullRateFreeFraction, 0.0);
 }
 
+// The copies that a unit of free space costs fall with the square of the spare space.
+double compute_write_reserve(double write_rate, Duration duration, double live_fraction) {
+  const double spare_fraction = std::max(1 - live_fraction, 0.0);
+  return std::min({kWriteReserveFactor * write_rate * (1.0 * duration / 1s),
+                   spare_fraction * spare_fraction, kFullPauseFreeFraction});
+}
+
 double compute_min_victim_score(double free_fraction) {
   return (std::clamp(free_fraction, kFullRateFreeFraction, kHighFreeWatermark) -
           kFullRateFreeFraction) /
          kFreeSpaceCost;
+}
+
+// Half of the cluster's mean. That garbage may be unreachable, so the bound ends before the space.
+double compute_min_victim_gain(double free_fraction, double live_fraction) {
+  if (live_fraction == 0) {
+    return 0;
+  }
+  const double mean_gain = std::max(1 - free_fraction - live_fraction, 0.0) / live_fraction;
+  return std::min(mean_gain, 1.0) / 2 *
+         normalize_fraction(free_fraction, kLowFreeWatermark / 2, kLowFreeWatermark);
 }
 
 double compute_min_scan_yield(double free_fraction) {
@@ -235,11 +252,6 @@ Duration compute_share_duration(uint32_t gateway_count, size_t storage_node_coun
     return Duration::zero();
   }
   return kMinShareDuration + Duration(1s) * storage_node_count / (2 * kSpaceUpdatesPerSecond);
-}
-
-double compute_share_reserve(double write_rate, Duration share_duration) {
-  const std::chrono::duration<double> duration = share_duration;
-  return std::min(kShareReserveFactor * write_rate * duration.count(), kFullPauseFreeFraction);
 }
 
 std::optional<double> compute_share_rate(const ClusterSpace& space) {

@@ -74,9 +74,18 @@ inline bool is_critical(const ClusterSpace& space) {
 // `journal_fraction`. Their garbage in the nodes' logs, and their changes in size, grow with that.
 double compute_journal_reserve(double journal_fraction);
 
+// Returns the fraction of the space that cleaning keeps free in addition, so that writes can exceed
+// `write_rate` for `duration`. The rate is in fractions of the space each second. A reserve makes
+// victims fuller, so it is small unless `live_fraction` is. A `live_fraction` of 0 is unknown.
+double compute_write_reserve(double write_rate, Duration duration, double live_fraction);
+
 // Returns the score that a victim needs, in the unit of compute_victim_score(). It reaches 0 above
 // the low watermark, so that reclamation runs at its full rate before writes slow down.
 double compute_min_victim_score(double free_fraction);
+
+// Returns the dead blocks for each live block that a victim needs, whatever its score. Below that,
+// another range or shard has far better victims. A `live_fraction` of 0 is unknown.
+double compute_min_victim_gain(double free_fraction, double live_fraction);
 
 // Returns the overwritten blocks for each map entry that justify a count of a range's live blocks.
 double compute_min_scan_yield(double free_fraction);
@@ -159,10 +168,6 @@ Duration compute_write_delay(const ClusterSpace& space, uint64_t block_count, bo
 // Returns how long the available bytes must last, because gateways see each other's writes late.
 // It is 0 for a few gateways, for which compute_write_delay() suffices.
 Duration compute_share_duration(uint32_t gateway_count, size_t storage_node_count);
-
-// Returns the fraction of the space that cleaning keeps free in addition, so that the gateways'
-// shares can grow beyond `write_rate`, which is in fractions of the space each second.
-double compute_share_reserve(double write_rate, Duration share_duration);
 
 // Returns the blocks that one gateway may send in a second, if they are limited.
 std::optional<double> compute_share_rate(const ClusterSpace& space);

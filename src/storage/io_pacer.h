@@ -52,6 +52,7 @@ class IoPacer {
   // The cluster's share counts too: an empty disk among full ones is part of every new stripe.
   void record_free_space(double free_fraction) { disk_free_fraction_ = free_fraction; }
   void record_cluster_free_space(double free_fraction) { cluster_free_fraction_ = free_fraction; }
+  void record_cleaning_reserve(double fraction) { cleaning_reserve_ = fraction; }
 
   // For checkpoints and log cleaning. Their transfers are sequential, so on a disk that is short of
   // space each one must not wait for a backlog of destages.
@@ -115,7 +116,8 @@ class IoPacer {
     if (priority == IoPriority::kRepair) {
       return 1;
     }
-    return compute_pause_weight(std::min(disk_free_fraction_, cluster_free_fraction_));
+    const double reserve = priority == IoPriority::kBackground ? cleaning_reserve_ : 0;
+    return compute_pause_weight(std::min(disk_free_fraction_, cluster_free_fraction_ - reserve));
   }
 
   // Transfers that share the window also share one pause.
@@ -131,6 +133,7 @@ class IoPacer {
   std::array<Queue, 4> queues_;  // For the priorities after kForeground.
   double disk_free_fraction_ = 1;
   double cluster_free_fraction_ = 1;
+  double cleaning_reserve_ = 0;
   Instant last_foreground_time_ = Instant::min();
   Instant last_append_time_ = Instant::min();
   WaitQueue append_completed_;

@@ -78,6 +78,9 @@ Task<Result<rpc::Reply<proto::WriteResponse>>> StorageServer::handle_put(
   CO_ASSIGN_OR_RETURN(const FragmentId id, parse_fragment_id(request.body.fragment()));
   const Instant start_time = get_time();
   store_.record_cluster_free_space(1 - request.body.cluster_used_fraction());
+  if (request.body.space_class() == proto::SPACE_CLASS_RECLAIM) {
+    store_.get_pacer().record_cleaning_reserve(request.body.cleaning_reserve());
+  }
   CO_RETURN_IF_ERROR(co_await store_.put_chunk(
       id, request.body.fragment_seed(), request.body.space_class(), std::move(request.payload)));
   kPutStage.add(get_time() - start_time);

@@ -270,6 +270,7 @@ Task<Status> compact_range(ObjectIo& io, Session& session, const proto::Compacti
 
 Task<Status> run_compaction_job(ObjectIo& io, Session& session, const proto::CompactionJob& job,
                                 const CompactionOptions& options) {
+  io.writer.set_cleaning_reserve(job.cleaning_reserve());
   proto::LoadRangeRequest request;
   request.set_map(job.map());
   request.set_range_index(job.range_index());

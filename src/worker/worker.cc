@@ -40,6 +40,22 @@ const StageHistogram& get_stage(const proto::Job& job) {
   return job.has_repair() ? kRepairStage : (job.has_destage() ? kDestageStage : kCompactionStage);
 }
 
+// A slot has this many units, and holds about 3 chunks in memory.
+constexpr uint32_t kUnitsPerSlot = 8;
+constexpr uint64_t kBlocksPerUnit = 3 * kMaxChunkBlockCount / kUnitsPerSlot;
+constexpr uint64_t kEntriesPerBlock = kBlockSize / sizeof(MapEntry);
+
+// A small compaction mostly waits for round trips, so it takes only the units for its memory.
+uint32_t count_slot_units(const proto::Job& job) {
+  const proto::CompactionJob& compaction = job.compaction();
+  if (compaction.entry_count() == 0) {
+    return kUnitsPerSlot;
+  }
+  const uint64_t block_count =
+      compaction.relocation().max_block_count() + compaction.entry_count() / kEntriesPerBlock;
+  return std::min<uint64_t>(block_count / kBlocksPerUnit + 1, kUnitsPerSlot);
+}
+
 class Worker final : public JobExecutor {
  public:
   Worker(Runtime runtime, WorkerOptions options)
@@ -62,7 +78,9 @@ class Worker final : public JobExecutor {
     }
   }
 
-  bool accepts_map_job() const override { return map_job_count_ < options_.max_job_count; }
+  bool accepts_map_job() const override {
+    return map_unit_count_ < options_.max_job_count * kUnitsPerSlot;
+  }
   bool accepts_repair() const override { return repair_count_ < options_.max_repair_count; }
   WaitQueue& get_events() override { return events_; }
 
@@ -74,10 +92,12 @@ class Worker final : public JobExecutor {
       flatten_slot = co_await flatten_slots_.acquire();
     }
     // Several shards may answer polls for the same free slot, so a job may still have to wait.
-    uint32_t& job_count = job.has_repair() ? repair_count_ : map_job_count_;
-    ++job_count;
-    const ScopeExit decrement([&] { --job_count; });
-    const auto slot = co_await (job.has_repair() ? repair_slots_ : map_job_slots_).acquire();
+    const uint32_t unit_count = job.has_repair() ? 1 : count_slot_units(job);
+    uint32_t& total_count = job.has_repair() ? repair_count_ : map_unit_count_;
+    total_count += unit_count;
+    const ScopeExit decrement([&] { total_count -= unit_count; });
+    const auto slot =
+        co_await (job.has_repair() ? repair_slots_ : map_job_units_).acquire(unit_count);
     const Instant start_time = get_time();
     const Status status = co_await run_job(session, job);
     get_stage(job).add(get_time() - start_time);
@@ -207,10 +227,10 @@ class Worker final : public JobExecutor {
   WorkerOptions options_;
   ClusterClient cluster_;
   ObjectIo io_{cluster_};
-  Semaphore map_job_slots_{options_.max_job_count};
+  Semaphore map_job_units_{uint64_t{options_.max_job_count} * kUnitsPerSlot};
   Semaphore flatten_slots_{divide_round_up(options_.max_job_count, 2U)};
   Semaphore repair_slots_{options_.max_repair_count};
-  uint32_t map_job_count_ = 0;  // Running, or waiting for a slot.
+  uint32_t map_unit_count_ = 0;  // Of the jobs that run, or wait for a slot.
   uint32_t repair_count_ = 0;
   Instant next_repair_time_ = Instant::min();
   std::map<std::pair<ShardId, MapId>, BlockInterval> unreadable_blocks_;  // Of failed flattenings.

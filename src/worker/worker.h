@@ -17,7 +17,8 @@ struct WorkerOptions {
   std::string rpc_address;                  // Where the process serves its counters, if it does.
   std::vector<Address> metadata_addresses;  // The replicas of the cluster group.
 
-  // The jobs that run at once, over all shards. Each holds a few chunks in memory.
+  // The jobs that run at once, over all shards. Each holds a few chunks in memory. Up to 8 small
+  // compactions count as one.
   uint32_t max_job_count = 8;  // Compactions, destages and flattenings.
   uint32_t max_repair_count = 16;
   // Limits the fragment bytes that this worker rebuilds. It reads 8 times as many.

@@ -51,6 +51,8 @@ void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes,
   // The last sum of the live bytes may precede a deletion.
   needs_exact_counts_ =
       is_near_live_limit(std::min(to_raw_bytes(live_bytes), space_.used_bytes), live_limit_);
+  live_fraction_ = static_cast<double>(to_raw_bytes(live_bytes)) /
+                   static_cast<double>(space_.get_total_bytes() + 1);
   relocation_budget_ = compute_relocation_budget(space_, healthy_count);
 }
 

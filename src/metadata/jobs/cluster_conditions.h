@@ -53,6 +53,9 @@ class ClusterConditions {
   // live limit to the used bytes. So while the view is stale, only the space below it is free.
   double get_cleaning_free_fraction() const;
 
+  // Of get_space(), or 0 if it is unknown.
+  double get_live_fraction() const { return live_fraction_; }
+
   // Of all nodes that are not retired.
   uint64_t get_used_bytes() const { return used_bytes_; }
 
@@ -76,6 +79,7 @@ class ClusterConditions {
   uint64_t used_bytes_ = 0;
   uint64_t live_limit_ = kNoLiveLimit;
   bool is_view_stale_ = false;
+  double live_fraction_ = 0;
   bool can_hold_all_data_ = true;
   bool needs_exact_counts_ = false;
   RelocationBudget relocation_budget_;

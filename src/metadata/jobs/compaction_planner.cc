@@ -78,12 +78,15 @@ std::optional<proto::CompactionJob> CompactionPlanner::claim_job() {
          ended_relocations_.front().first + options_.deletion_delay <= get_time()) {
     ended_relocations_.pop_front();
   }
+  // Cleaning takes turns with the search for garbage, or it would exhaust the few ranked ranges.
   // The sweep is rate-limited while it finds nothing. It precedes the changed ranges so that busy
   // ones cannot starve it.
-  return examine_best_ranges()
-      .or_else([&] { return sweep_ranges(); })
-      .or_else([&] { return examine_changed_ranges(); })
-      .or_else([&] { return examine_best_ranges(); });
+  const OptionalJob job = (was_last_job_cleaning_ ? std::nullopt : examine_best_ranges())
+                              .or_else([&] { return sweep_ranges(); })
+                              .or_else([&] { return examine_changed_ranges(); })
+                              .or_else([&] { return examine_best_ranges(); });
+  was_last_job_cleaning_ = job && is_cleaning(*job);
+  return job;
 }
 
 bool CompactionPlanner::try_adopt_job(const proto::CompactionJob& job) {
@@ -102,7 +105,10 @@ bool CompactionPlanner::try_adopt_job(const proto::CompactionJob& job) {
 void CompactionPlanner::add_claim(TrackedRange& tracked, const proto::CompactionJob& job) {
   tracked.claims.insert(Version(job.last_version()));
   claimed_block_count_ += job.relocation().max_block_count();
-  cleaning_job_count_ += is_cleaning(job) ? 1 : 0;
+  if (is_cleaning(job)) {
+    ++cleaning_job_count_;
+    tracked.cleaning_start_time = get_time();
+  }
 }
 
 void CompactionPlanner::release_job(const proto::CompactionJob& job, bool has_failed) {
@@ -122,6 +128,9 @@ void CompactionPlanner::release_job(const proto::CompactionJob& job, bool has_fa
     CALDERA_ASSERT(cleaning_job_count_ > 0);
     --cleaning_job_count_;
     last_cleaning_time_ = get_time();
+    if (!has_failed) {
+      activity_.record_cleaning_duration(get_time() - tracked.cleaning_start_time);
+    }
   }
   changed_ranges_.insert(key);
   next_sweep_time_ = Instant::min();  // Another range may have waited for the job's space.
@@ -259,7 +268,7 @@ std::optional<proto::CompactionJob> CompactionPlanner::plan_salvage(const Subjec
 std::optional<proto::CompactionJob> CompactionPlanner::plan_cleaning(const Subject& subject) {
   proto::CompactionJob job = make_job(subject);
   proto::RelocationPolicy& policy = *job.mutable_relocation();
-  policy.set_min_gain(kMinCleaningGain);
+  policy.set_min_gain(std::max(kMinCleaningGain, get_min_victim_gain()));
   policy.set_min_score(0);
   const CleaningBatch batch =
       find_cleaning_batch(subject.range, select_victims(subject.chunks, job), policy);
@@ -267,6 +276,7 @@ std::optional<proto::CompactionJob> CompactionPlanner::plan_cleaning(const Subje
   if (find_best_range() != subject.key) {
     return std::nullopt;
   }
+  policy.set_min_gain(kMinCleaningGain);
   policy.set_min_score(kMinVictimScoreShare * batch.score);
   const uint64_t block_count =
       std::min(round_up(batch.live_block_count, uint64_t{policy.max_chunk_block_count()}),
@@ -285,11 +295,15 @@ std::optional<proto::CompactionJob> CompactionPlanner::plan_scan(const Subject& 
                                                                          : kMinIdleGain);
   }
   const VictimSelection selection = select_victims(subject.chunks, job);
-  const double free_fraction =
-      is_thorough || cluster_.needs_exact_counts() ? 0 : activity_.estimate_free_fraction();
+  const bool counts_all = is_thorough || cluster_.needs_exact_counts();
+  // Far less garbage than a victim needs is not worth counting.
+  const double min_yield =
+      counts_all ? compute_min_scan_yield(0)
+                 : std::max(compute_min_scan_yield(activity_.estimate_free_fraction()),
+                            std::min(get_min_victim_gain() / 2, compute_min_scan_yield(1)));
   // What a released version frees is unknown until the runs are merged.
   if (subject.map.has_released_versions(subject.range) ||
-      is_scan_worthwhile(subject.range, selection, free_fraction, is_idle())) {
+      is_scan_worthwhile(subject.range, selection, min_yield, is_idle())) {
     return limit_relocation(job, selection.live_block_count);
   }
   subject.tracked.has_deletions &= !is_thorough;
@@ -338,10 +352,12 @@ proto::CompactionJob CompactionPlanner::make_job(const Subject& subject) const {
   job.set_map_block_count(subject.map.block_count);
   job.set_base_version(range.runs.front().run.base_version.value);
   job.set_last_version(range.runs.back().run.last_version.value);
+  job.set_entry_count(count_entries(range));
+  job.set_cleaning_reserve(activity_.get_write_reserve());
   // Half of the capacity lets two jobs run, unless the merge needs more blocks to amortize it.
   const uint64_t capacity = get_relocation_capacity();
   const uint64_t block_count = std::max(std::min(options_.max_relocated_block_count, capacity / 2),
-                                        count_entries(range) / kEntriesPerRelocatedBlock);
+                                        job.entry_count() / kEntriesPerRelocatedBlock);
   proto::RelocationPolicy& policy = *job.mutable_relocation();
   policy.set_max_block_count(
       std::min({block_count, capacity, range.chunks.get_live_block_count()}));
@@ -358,6 +374,11 @@ proto::CompactionJob CompactionPlanner::make_job(const Subject& subject) const {
 uint64_t CompactionPlanner::get_relocation_capacity() const {
   return std::ceil(static_cast<double>(cluster_.get_relocation_budget().block_count) *
                    activity_.get_space_share());
+}
+
+double CompactionPlanner::get_min_victim_gain() const {
+  return compute_min_victim_gain(cluster_.get_cleaning_free_fraction(),
+                                 cluster_.get_live_fraction());
 }
 
 // A job's first victim may exceed the capacity, so a lone job always fits.

@@ -57,6 +57,7 @@ class CompactionPlanner {
   struct TrackedRange {
     std::multiset<Version> claims;  // The last version of each running job.
     Instant retry_time = Instant::min();
+    Instant cleaning_start_time;
     Instant next_salvage_time = Instant::min();
     uint64_t salvage_count = 0;
     double score = 0;  // Of its CleaningBatch, as of the last examination without a claim.
@@ -99,6 +100,7 @@ class CompactionPlanner {
   // Returns a job for all runs that relocates only small chunks.
   proto::CompactionJob make_job(const Subject& subject) const;
   uint64_t get_relocation_capacity() const;
+  double get_min_victim_gain() const;
 
   // Returns `job` with a limit of `block_count`, unless running jobs hold the space for that.
   OptionalJob limit_relocation(proto::CompactionJob job, uint64_t block_count) const;
@@ -121,6 +123,7 @@ class CompactionPlanner {
   // Those of the jobs whose victims may not be deleted yet, with their end times.
   std::deque<std::pair<Instant, uint64_t>> ended_relocations_;
   size_t cleaning_job_count_ = 0;
+  bool was_last_job_cleaning_ = false;
   Instant last_cleaning_time_ = Instant::min();
 };
 

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/space_policy.h"
-
 namespace caldera {
 namespace {
 
@@ -56,7 +54,7 @@ bool may_need_compaction(const MapState& map, const RangeState& range) {
 }
 
 bool is_scan_worthwhile(const RangeState& range, const VictimSelection& selection,
-                        double free_fraction, bool is_idle) {
+                        double busy_min_yield, bool is_idle) {
   uint64_t expected_block_count =
       selection.reclaimable_block_count + count_overwritten_blocks(range);
   if (selection.coalesces_small_chunks) {
@@ -64,7 +62,7 @@ bool is_scan_worthwhile(const RangeState& range, const VictimSelection& selectio
     expected_block_count += selection.victims.size() * kDataFragmentCount;
   }
   const uint64_t cost = count_entries(range) + (is_idle ? 0 : kJobOverheadEntryCount);
-  const double min_yield = is_idle ? kIdleMinScanYield : compute_min_scan_yield(free_fraction);
+  const double min_yield = is_idle ? kIdleMinScanYield : busy_min_yield;
   return expected_block_count > 0 &&
          static_cast<double>(expected_block_count) >= min_yield * static_cast<double>(cost);
 }

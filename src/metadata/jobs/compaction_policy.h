@@ -20,9 +20,9 @@ CleaningBatch find_cleaning_batch(const RangeState& range, const VictimSelection
 bool may_need_compaction(const MapState& map, const RangeState& range);
 
 // Whether so many blocks may have died since the last merge of all runs that they should be
-// counted, or `selection` frees as many.
+// counted, or `selection` frees as many. See compute_min_scan_yield().
 bool is_scan_worthwhile(const RangeState& range, const VictimSelection& selection,
-                        double free_fraction, bool is_idle);
+                        double busy_min_yield, bool is_idle);
 
 // In a large shard, a range may have a tenth of `max_chunk_count` beyond what its data needs.
 bool has_too_many_chunks(const RangeState& range, size_t max_chunk_count, bool is_large_shard);

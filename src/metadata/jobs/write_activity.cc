@@ -18,6 +18,7 @@ constexpr double kPriorWindow = 0.002;
 constexpr Duration kSpaceReportAge = 1s;
 constexpr Duration kSpaceAveragingTime = 1s;
 constexpr std::chrono::duration<double> kRateAveragingTime = 5s;
+constexpr int kAveragedJobCount = 8;
 
 }  // namespace
 
@@ -112,10 +113,19 @@ double WriteActivity::get_space_share() const {
 }
 
 double WriteActivity::estimate_free_fraction() const {
-  const double write_rate = mean_blocks_per_second_ / get_capacity_block_count();
-  return mean_free_fraction_ - compute_share_reserve(write_rate, share_duration_) -
+  return mean_free_fraction_ - get_write_reserve() -
          (static_cast<double>(stored_block_count_) - mean_reported_block_count_) /
              get_capacity_block_count();
+}
+
+void WriteActivity::record_cleaning_duration(Duration duration) {
+  mean_cleaning_duration_ += (duration - mean_cleaning_duration_) / kAveragedJobCount;
+}
+
+double WriteActivity::get_write_reserve() const {
+  return compute_write_reserve(mean_blocks_per_second_ / get_capacity_block_count(),
+                               share_duration_ + mean_cleaning_duration_,
+                               cluster_.get_live_fraction());
 }
 
 double WriteActivity::get_journal_reserve() const {

@@ -26,6 +26,8 @@ class WriteActivity {
 
   void set_share_duration(Duration duration) { share_duration_ = duration; }
 
+  void record_cleaning_duration(Duration duration);
+
   // The time since the last commit to any map, or since construction.
   Duration get_idle_time() const { return get_time() - last_commit_time_; }
 
@@ -37,8 +39,12 @@ class WriteActivity {
 
   // The recent mean of the cluster's free fraction, less what the shard has added since. The view
   // alone is so late that compaction would alternate between bursts and pauses. It excludes
-  // compute_share_reserve().
+  // get_write_reserve().
   double estimate_free_fraction() const;
+
+  // Covers the writes during a cleaning job, which frees nothing before its end, and the gateways'
+  // shares. See compute_write_reserve().
+  double get_write_reserve() const;
 
   // See compute_journal_reserve().
   double get_journal_reserve() const;
@@ -81,6 +87,7 @@ class WriteActivity {
   double mean_free_fraction_ = 1;
   double mean_reported_block_count_ = 0;
   Duration share_duration_{};
+  Duration mean_cleaning_duration_{};
   // Since the last space sample. A journaled block counts in its tail, and again when destaged.
   uint64_t written_block_count_ = 0;
   double mean_blocks_per_second_ = 0;

@@ -180,6 +180,28 @@ TEST_F(JobSchedulerTest, CleansTheEmptiestRangeFirstAndNoNearlyFullOneBesideIt) 
   EXPECT_FALSE(poll_job());
 }
 
+TEST_F(JobSchedulerTest, CleaningTakesTurnsWithCountingGarbage) {
+  for (uint64_t index = 0; index < 4; ++index) {
+    add_run(1000, 7000, 0, index);
+  }
+  EXPECT_FALSE(poll_job());
+  set_free_percent(1.4);
+  EXPECT_LT(poll_job(1min).value().compaction().range_index(), 4);
+  add_run(8000, 8000, 0, 4);
+  get_map().ranges.get_mutable(4).runs.back().overwrites.written_block_count = 6000;
+  EXPECT_EQ(poll_job().value().compaction().range_index(), 4);
+  EXPECT_LT(poll_job().value().compaction().range_index(), 4);
+}
+
+TEST_F(JobSchedulerTest, LeavesNearlyFullChunksWhileTheClusterHasMuchGarbageAndSomeSpace) {
+  live_bytes = to_data_bytes(12 * 60 * kGiB);
+  add_run(7000, 7000);
+  set_free_percent(1);
+  EXPECT_FALSE(poll_job(1min));
+  set_free_percent(kCriticalPercent);
+  EXPECT_TRUE(poll_job(1min));
+}
+
 TEST_F(JobSchedulerTest, WritesAgeAChunkAndTimeDoesNot) {
   set_free_percent(1.6, 64 * kKiB);
   add_run(100'000, 6000);

@@ -108,12 +108,13 @@ Task<Status> Relocator::copy_blocks(std::span<const MapEntry> entries) {
 
 Task<Status> Relocator::finish_copying() {
   CO_RETURN_IF_ERROR(co_await copy_pending_extents());
+  std::vector<Task<Status>> writes;
   for (Output& output : outputs_) {
     if (!output.unwritten_blocks.empty()) {
-      CO_RETURN_IF_ERROR(co_await write_chunk(output));
+      writes.push_back(write_chunk(output));
     }
   }
-  co_return Status();
+  co_return co_await run_all(std::move(writes));
 }
 
 uint32_t Relocator::get_remaining_block_count(const Chunk& chunk) const {

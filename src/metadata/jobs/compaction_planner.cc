@@ -278,9 +278,11 @@ std::optional<proto::CompactionJob> CompactionPlanner::plan_cleaning(const Subje
   }
   policy.set_min_gain(kMinCleaningGain);
   policy.set_min_score(kMinVictimScoreShare * batch.score);
+  // An unused part of the limit keeps other jobs from starting.
   const uint64_t block_count =
-      std::min(round_up(batch.live_block_count, uint64_t{policy.max_chunk_block_count()}),
-               std::max(batch.live_block_count, policy.max_block_count()));
+      std::min({round_up(batch.live_block_count, uint64_t{policy.max_chunk_block_count()}),
+                std::max(batch.live_block_count, policy.max_block_count()),
+                2 * (batch.live_block_count + count_overwritten_blocks(subject.range))});
   return limit_relocation(job, block_count);
 }
 

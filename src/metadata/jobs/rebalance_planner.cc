@@ -153,6 +153,8 @@ std::optional<uint32_t> RebalancePlanner::choose_source(const Chunk& chunk,
                                                         NodeId destination_id) const {
   const Node& destination = nodes_.at(destination_id);
   const int64_t fragment_size = get_fragment_size(chunk);
+  // Writes prefer an emptier node unless it is slow, and while cleaning runs they soon fill it.
+  const bool attracts_moves = destination.is_off_target() && (is_requested_ || !was_cleaning_);
   const auto reduces_imbalance = [&](NodeId id) {
     const auto position = nodes_.find(id);
     if (position == nodes_.end()) {
@@ -162,7 +164,7 @@ std::optional<uint32_t> RebalancePlanner::choose_source(const Chunk& chunk,
     const Node& source = position->second;
     return source.surplus_bytes > 0 && destination.surplus_bytes < 0 &&
            source.surplus_bytes - destination.surplus_bytes > fragment_size &&
-           (source.is_off_target() || destination.is_off_target()) &&
+           (source.is_off_target() || attracts_moves) &&
            (is_requested_ ||
             destination.get_free_bytes() - source.get_free_bytes() > fragment_size);
   };

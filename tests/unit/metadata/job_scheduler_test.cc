@@ -556,6 +556,20 @@ TEST_F(RebalanceTest, MovesWithoutACommandBeyondTheImbalanceLimit) {
   EXPECT_EQ(poll_job().value().repair().destination(), get_node(12).value);
 }
 
+TEST_F(RebalanceTest, DoesNotFillANodeThatWritesAvoidDuringCleaning) {
+  for (auto& [id, node] : nodes) {
+    node.info.set_is_rebalancing(false);
+  }
+  add_run(1000, 4000);
+  set_free_percent(1);
+  ASSERT_TRUE(poll_job(1min).value().has_compaction());
+  get_info(12).mutable_space()->set_used_bytes(80 * kGiB);
+  get_info(12).mutable_space()->set_user_available_bytes(20 * kGiB);
+  EXPECT_FALSE(poll_job());
+  get_info(3).mutable_space()->set_used_bytes(105 * kGiB);
+  EXPECT_EQ(poll_job().value().repair().destination(), get_node(12).value);
+}
+
 TEST_F(RebalanceTest, PutsAtMostThreeFragmentsOnProvisionalNodes) {
   for (const uint32_t host : {9, 10, 11, 12}) {
     get_info(host).set_is_provisional(true);

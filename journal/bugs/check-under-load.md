@@ -7,9 +7,13 @@ Found by a run on [500 machines](../scale-of-0.4.0.md). A model testing the limi
 | A fragment that cleaning deleted between two listings made its node defective. Over 3 such nodes started a walk of all maps. | A node counts only if the second listing confirms a loss. |
 | So did the nodes of a rack that was down, although no stripe had more than 3 fragments there. | The shards get the unreachable nodes as `down_nodes`, and count the worst stripe. |
 | The walk loaded one map at a time, and so did the searches for ancestors and for missing parents. | All shards are walked at once, with 16 maps each. Headers are loaded 256 at a time. |
-| A node's garbage was queried in one shard after another, and the wait for orphans held one of 32 slots. | The queries are concurrent, and the wait holds no memory. Up to 128 nodes run at once, within 4 million fragments. |
+| A node's garbage was queried in one shard after another, and the wait for orphans held one of 32 slots. | The queries are concurrent, and the wait holds no memory. Up to 128 nodes run at once, within 2 million fragments. |
 
-In the simulator, with 430 storage nodes, 50 shards, 40,200 volumes, 8,800 fragments and a delay of 50 ms at the client:
+A run on 100 machines then showed 2.4 million fragments, so 1,000 have 24 million. For each fragment, the client did a sort and two binary searches, and under
+cleaning it fetched both listings twice. It now does one insertion and one lookup in a hash table. An absent fragment is first checked for garbage, and the
+search for orphans sends the node a filter. That leaves 64 bytes of traffic for each fragment, instead of 128. This gain was counted, not measured.
+
+In the simulator, before that second step, with 430 storage nodes, 50 shards, 40,200 volumes, 8,800 fragments and a delay of 50 ms at the client:
 
 | State | Before | After |
 |---|---|---|

@@ -12,13 +12,14 @@ namespace caldera::management {
 namespace {
 
 using Fragments = std::vector<FragmentId>;
-using FragmentLengths = std::vector<FragmentLength>;  // Sorted by fragment.
+using FragmentLengths = HashMap<FragmentId, uint64_t>;
 
 constexpr int kNodeAttemptCount = 3;
 constexpr Duration kNodeRetryDelay = 200ms;
 constexpr Duration kListTimeout = 3s;
 constexpr Duration kVerifyTimeout = 60s;
 constexpr size_t kVerifyBatchSize = 64;
+constexpr size_t kMaxFilterSize = 16384;  // Fragments in a ListFragmentsRequest.
 // Bounds the listings that wait in a shard, which answers one page at a time.
 constexpr uint64_t kMaxConcurrentNodeCount = 128;
 
@@ -27,17 +28,6 @@ Status append_records(std::vector<T>& records, std::string_view bytes) {
   ASSIGN_OR_RETURN(const std::vector<T> parsed, parse_records<T>(bytes));
   records.insert(records.end(), parsed.begin(), parsed.end());
   return {};
-}
-
-const FragmentLength* find_fragment(const FragmentLengths& list, const FragmentId& fragment) {
-  const auto position = std::ranges::lower_bound(list, fragment, {}, &FragmentLength::fragment);
-  return position != list.end() && position->fragment == fragment ? &*position : nullptr;
-}
-
-size_t count_listed(const Fragments& fragments, const FragmentLengths& list) {
-  return std::ranges::count_if(fragments, [&](const FragmentId& fragment) {
-    return find_fragment(list, fragment) != nullptr;
-  });
 }
 
 class InventoryCheck {
@@ -60,38 +50,51 @@ class InventoryCheck {
       permit.reset();
       co_await sleep_for(options_.orphan_delay);
       permit = co_await memory_budget.acquire(unit_count);
-      const FragmentLengths remaining = co_await list_inventory();
-      report_.orphan_fragment_count += count_listed(garbage_, remaining);
+      co_await count_orphans();
     }
     co_return Status();
   }
 
  private:
   Task<Status> compare_inventory() {
-    CO_ASSIGN_OR_RETURN(const FragmentLengths references,
-                        co_await list_references(references_.shards));
-    report_.referenced_fragment_count += references.size();
-    const FragmentLengths inventory = co_await list_inventory();
-    Fragments present;
-    Fragments absent;
-    for (const FragmentLength& reference : references) {
-      const FragmentLength* const stored = find_fragment(inventory, reference.fragment);
-      (stored != nullptr && stored->length >= reference.length ? present : absent)
-          .push_back(reference.fragment);
-    }
+    FragmentLengths unmatched(references_.fragment_count);
+    CO_RETURN_IF_ERROR(co_await list_references(references_.shards, unmatched));
+    report_.referenced_fragment_count += unmatched.size();
+    Fragments unverified;
     Fragments damaged;
-    if (options_.is_deep) {
-      co_await verify_fragments(present, damaged, absent);
-    } else {
-      std::ranges::copy_if(present, std::back_inserter(damaged),
-                           [&](const FragmentId& id) { return known_damage_.contains(id); });
+    Fragments unreferenced;
+    co_await visit_inventory({}, [&](const FragmentLength& stored) {
+      const auto reference = unmatched.find(stored.fragment);
+      if (reference == unmatched.end()) {
+        unreferenced.push_back(stored.fragment);
+      } else if (stored.length >= reference->second) {
+        unmatched.erase(reference);
+        if (options_.is_deep || known_damage_.contains(stored.fragment)) {
+          (options_.is_deep ? unverified : damaged).push_back(stored.fragment);
+        }
+      }
+    });
+    Fragments absent;
+    for (const auto& [fragment, length] : unmatched) {
+      absent.push_back(fragment);
     }
+    co_await verify_fragments(unverified, damaged, absent);
     std::vector<Task<Status>> tasks;
     tasks.push_back(report_confirmed_losses(absent, damaged));
-    for (auto& [shard, fragments] : group_unreferenced_fragments(inventory, references)) {
-      tasks.push_back(add_garbage(shard, std::move(fragments)));
-    }
+    tasks.push_back(find_garbage(unreferenced, garbage_));
     co_return co_await run_all(std::move(tasks));
+  }
+
+  Task<> count_orphans() {
+    proto::ListFragmentsRequest request;
+    if (garbage_.size() <= kMaxFilterSize) {
+      for (const FragmentId& fragment : garbage_) {
+        append_record(*request.mutable_filter(), fragment);
+      }
+    }
+    co_await visit_inventory(std::move(request), [&](const FragmentLength& stored) {
+      report_.orphan_fragment_count += garbage_.count(stored.fragment);
+    });
   }
 
   Task<Status> list_shard_references(ShardId shard, FragmentLengths& references) {
@@ -102,25 +105,23 @@ class InventoryCheck {
     do {
       CO_ASSIGN_OR_RETURN(const auto page, co_await context_.cluster.call_shard(
                                                shard, methods::kListReferences, request, options));
-      CO_RETURN_IF_ERROR(append_records(references, page.fragments()));
+      CO_ASSIGN_OR_RETURN(const auto records, parse_records<FragmentLength>(page.fragments()));
+      // A chunk that moves from the tail to a range between two pages is listed twice.
+      for (const auto& [fragment, length] : records) {
+        references.emplace(fragment, length);
+      }
       request.set_cursor(page.next_cursor());
     } while (!request.cursor().empty());
     co_return Status();
   }
 
-  Task<Result<FragmentLengths>> list_references(std::vector<ShardId> shards) {
-    FragmentLengths references;
+  Task<Status> list_references(std::vector<ShardId> shards, FragmentLengths& references) {
     std::vector<Task<Status>> listings;
     listings.reserve(shards.size());
     for (const ShardId shard : shards) {
       listings.push_back(list_shard_references(shard, references));
     }
-    CO_RETURN_IF_ERROR(co_await run_all(std::move(listings)));
-    // A chunk that moves from the tail to a range between two pages is listed twice.
-    std::ranges::sort(references, {}, &FragmentLength::fragment);
-    const auto duplicates = std::ranges::unique(references, {}, &FragmentLength::fragment);
-    references.erase(duplicates.begin(), duplicates.end());
-    co_return references;
+    co_return co_await run_all(std::move(listings));
   }
 
   // Returns nullopt, now and later, once the node has proved unreachable.
@@ -142,19 +143,18 @@ class InventoryCheck {
     co_return std::nullopt;
   }
 
-  // Returns only what was listed before the node became unreachable.
-  Task<FragmentLengths> list_inventory() {
-    FragmentLengths inventory;
-    proto::ListFragmentsRequest request;
-    while (true) {
-      const auto page = co_await call_node(methods::kListFragments, request, kListTimeout);
-      if (!page || page->fragments().empty() || !append_records(inventory, page->fragments())) {
-        co_return inventory;
+  // Visits only what was listed before the node became unreachable.
+  Task<> visit_inventory(proto::ListFragmentsRequest request, auto visit_fragment) {
+    while (const auto page = co_await call_node(methods::kListFragments, request, kListTimeout)) {
+      const auto records = parse_records<FragmentLength>(page->fragments());
+      if (!records || records->empty()) {
+        break;
       }
       if (const auto damaged = parse_records<FragmentId>(page->damaged_fragments())) {
         known_damage_.insert(damaged->begin(), damaged->end());
       }
-      request.set_start_after(encode_records(std::span(&inventory.back().fragment, 1)));
+      std::ranges::for_each(*records, visit_fragment);
+      request.set_start_after(encode_records(std::span(&records->back().fragment, 1)));
     }
   }
 
@@ -183,13 +183,7 @@ class InventoryCheck {
           fmt::format("Storage node '{}' had {} corrupt fragments, such as {}.", node_.name(),
                       damaged.size(), damaged.front()));
     }
-    std::set<ShardId> shards;
-    for (const FragmentId& fragment : absent) {
-      shards.insert(fragment.shard);
-    }
-    CO_ASSIGN_OR_RETURN(const FragmentLengths references,
-                        co_await list_references({shards.begin(), shards.end()}));
-    const size_t missing_count = count_listed(absent, references);
+    CO_ASSIGN_OR_RETURN(const size_t missing_count, co_await count_referenced(absent));
     defects_.node_count += !node_error_ && missing_count + damaged.size() != 0 ? 1 : 0;
     if (missing_count != 0) {
       report_.missing_fragment_count += missing_count;
@@ -200,25 +194,40 @@ class InventoryCheck {
     co_return Status();
   }
 
-  // Omits the fragments of removed shards.
-  std::map<ShardId, Fragments> group_unreferenced_fragments(
-      const FragmentLengths& inventory, const FragmentLengths& references) const {
-    std::map<ShardId, Fragments> unreferenced;
-    for (const FragmentLength& stored : inventory) {
-      if (find_fragment(references, stored.fragment) == nullptr) {
-        unreferenced[stored.fragment.shard].push_back(stored.fragment);
+  // Cleaning deletes fragments in every shard, so only a real loss may cost a second listing.
+  Task<Result<size_t>> count_referenced(const Fragments& fragments) {
+    HashSet<FragmentId> garbage;
+    CO_RETURN_IF_ERROR(co_await find_garbage(fragments, garbage));
+    std::set<ShardId> shards;
+    for (const FragmentId& fragment : fragments) {
+      if (!garbage.contains(fragment)) {
+        shards.insert(fragment.shard);
       }
     }
-    const std::vector<ShardId> shards = context_.cluster.get_shards();
-    std::erase_if(unreferenced,
-                  [&](const auto& entry) { return std::ranges::count(shards, entry.first) == 0; });
-    return unreferenced;
+    FragmentLengths references;
+    CO_RETURN_IF_ERROR(co_await list_references({shards.begin(), shards.end()}, references));
+    co_return std::ranges::count_if(fragments,
+                                    [&](const FragmentId& id) { return references.contains(id); });
   }
 
-  Task<Status> add_garbage(ShardId shard, Fragments fragments) {
-    CO_ASSIGN_OR_RETURN(const Fragments garbage,
+  // Omits the fragments of removed shards.
+  Task<Status> find_garbage(const Fragments& fragments, HashSet<FragmentId>& garbage) {
+    std::map<ShardId, Fragments> fragments_by_shard;
+    for (const FragmentId& fragment : fragments) {
+      fragments_by_shard[fragment.shard].push_back(fragment);
+    }
+    std::vector<Task<Status>> queries;
+    for (const ShardId shard : context_.cluster.get_shards()) {
+      queries.push_back(find_shard_garbage(shard, fragments_by_shard[shard], garbage));
+    }
+    co_return co_await run_all(std::move(queries));
+  }
+
+  Task<Status> find_shard_garbage(ShardId shard, const Fragments& fragments,
+                                  HashSet<FragmentId>& garbage) {
+    CO_ASSIGN_OR_RETURN(const Fragments found,
                         co_await find_garbage_fragments(context_, shard, fragments));
-    garbage_.insert(garbage_.end(), garbage.begin(), garbage.end());
+    garbage.insert(found.begin(), found.end());
     co_return Status();
   }
 
@@ -228,7 +237,7 @@ class InventoryCheck {
   CheckOptions options_;
   CheckReport& report_;
   InventoryDefects& defects_;
-  Fragments garbage_;
+  HashSet<FragmentId> garbage_;
   HashSet<FragmentId> known_damage_;  // As listed by the node.
   // Why the node's fragments cannot be used.
   std::optional<std::string> node_error_ =

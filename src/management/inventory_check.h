@@ -6,7 +6,7 @@
 namespace caldera::management {
 
 // Bounds the memory of a check, which holds the inventories of this many fragments at once.
-inline constexpr uint64_t kMaxListedFragmentCount = 4 << 20;
+inline constexpr uint64_t kMaxListedFragmentCount = 2 << 20;
 
 // What the shards reference on one node.
 struct NodeReferences {

@@ -17,6 +17,19 @@ const Counter kRedundantDeletions("redundant_fragment_deletions");
 
 constexpr size_t kListPageSize = 16384;
 
+std::vector<FragmentLength> list_selected_fragments(const FragmentIndex& index,
+                                                    std::vector<FragmentId> filter,
+                                                    std::optional<FragmentId> start_after) {
+  std::ranges::sort(filter);
+  std::vector<FragmentLength> page;
+  for (const FragmentId& id : filter) {
+    if (const uint64_t length = index.get_length(id); length != 0 && id > start_after) {
+      page.push_back({id, length});
+    }
+  }
+  return page;
+}
+
 // Bounds how long a read and a log write that started together wait for each other.
 constexpr Duration kMaxCoalescingDelay = 2ms;
 
@@ -144,7 +157,10 @@ Task<Result<proto::ListFragmentsResponse>> StorageServer::handle_list(
     CO_ASSIGN_OR_RETURN(start_after, parse_fragment_id(request.start_after()));
   }
   proto::ListFragmentsResponse response;
-  const auto page = store_.get_index().list_fragments(start_after, kListPageSize);
+  CO_ASSIGN_OR_RETURN(auto filter, parse_records<FragmentId>(request.filter()));
+  const FragmentIndex& index = store_.get_index();
+  const auto page = filter.empty() ? index.list_fragments(start_after, kListPageSize)
+                                   : list_selected_fragments(index, std::move(filter), start_after);
   response.set_fragments(encode_records(page));
   for (const auto& [id, length] : page) {
     if (store_.is_damaged(id)) {

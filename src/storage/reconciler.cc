@@ -172,6 +172,9 @@ Task<Result<size_t>> Reconciler::compare_references() {
                                              shard_, methods::kListReferences, request,
                                              {.attempt_timeout = methods::kListReferencesTimeout}));
     CO_ASSIGN_OR_RETURN(const auto references, parse_records<FragmentLength>(page.fragments()));
+    CO_ASSIGN_OR_RETURN(const auto possibly_deleted,
+                        parse_records<FragmentId>(page.possibly_deleted_fragments()));
+    deleted_fragments_->insert(possibly_deleted.begin(), possibly_deleted.end());
     std::vector<FragmentId> missing;
     for (const auto& [id, length] : references) {
       const bool is_short = store_.get_index().get_length(id) < length;

@@ -1,5 +1,6 @@
 // Which backups a recovery accepts, and what a restored state may delete.
 #include "cluster/grown_cluster_fixture.h"
+#include "management/membership.h"
 #include "protocol/snapshot_set_methods.h"
 
 namespace caldera::management {
@@ -74,6 +75,53 @@ TEST_F(MetadataRestoreTest, ForcedQuorumTakesOnlyTheBlankGroupsFromTheBackup) {
   execute(execute_recovery, plan);
   EXPECT_EQ(read_block(connect(uri), 0), make_block('b'));
   EXPECT_THAT(list_volume_names(), testing::UnorderedElementsAre(kVolume, "remote"));
+}
+
+class RestoredLossTest : public MetadataRestoreTest {
+ protected:
+  // Restores a map whose only segment was deleted after the backup.
+  void SetUp() override {
+    start_cluster();
+    ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+    back_up();
+    destage_volume();
+  }
+
+  void restore_and_resume() {
+    restore_onto_blank_disks();
+    run_for(10s);
+    execute(resume_reclamation);
+    run_for(1min);  // A node whose first pass preceded the shard's recovery has made its second.
+    ASSERT_EQ(execute(check_cluster, {}).missing_fragment_count, kFragmentCount);
+  }
+
+  size_t count_substitutes() {
+    const proto::Membership membership = run(load_membership(cluster->make_context())).value();
+    return std::ranges::count_if(membership.storage_nodes(), [](const auto& node) {
+      return node.info().substitution_time() != 0;
+    });
+  }
+};
+
+TEST_F(RestoredLossTest, FragmentsThatWereDeletedAfterTheBackupMakeNoDiskAnOldCopy) {
+  restart_nodes(NodeRole::kStorage);
+  restore_and_resume();
+  EXPECT_EQ(count_substitutes(), 0);
+
+  restart_nodes(NodeRole::kStorage);
+  run_for(10s);
+  EXPECT_EQ(count_substitutes(), 0);
+}
+
+TEST_F(RestoredLossTest, OldCopyIsRecognizedAfterTheRestore) {
+  restore_and_resume();
+  const auto images = save_images(NodeRole::kStorage);
+  create_volume("later");
+  ASSERT_TRUE(write_block(open_volume("later"), 0, 'b'));
+
+  restart_nodes(NodeRole::kStorage, images);
+  run_for(10s);
+  EXPECT_EQ(count_substitutes(), kFragmentCount);
 }
 
 TEST_F(MetadataRestoreTest, ScheduleExpiresNoSnapshotWhileReclamationIsSuspended) {

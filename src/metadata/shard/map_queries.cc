@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "chunk/fragment_mask.h"
 #include "metadata/shard/queries.h"
 #include "metadata/shard/table_scan.h"
 #include "protocol/storage_methods.h"
@@ -18,29 +19,44 @@ uint32_t find_fragment_index(const Placement& placement, NodeId node) {
   return std::ranges::find(placement, node) - placement.begin();
 }
 
-// Appends a FragmentLength record to `output` for each fragment on `node`, from `first_chunk` on.
-// Returns the next chunk if `output` has reached `max_record_count` before it.
-std::optional<ObjectId> append_references(ShardId shard, NodeId node, std::string& output,
+void append_reference(const ShardState& state, const FragmentLength& reference,
+                      FragmentMask missing_fragments, proto::ListReferencesResponse& response) {
+  append_record(*response.mutable_fragments(), reference);
+  // The nodes report what a recovered state lacks while reclamation is suspended. The identifier of
+  // a session is a position.
+  const FragmentId& fragment = reference.fragment;
+  if (raft::get_generation(fragment.object.session.value) <
+          raft::get_generation(state.history.get_position()) &&
+      (state.history.is_reclamation_suspended() ||
+       has_fragment(missing_fragments, fragment.index))) {
+    append_record(*response.mutable_possibly_deleted_fragments(), fragment);
+  }
+}
+
+// Adds each fragment on `node` to `response`, from `first_chunk` on. Returns the next chunk if
+// `response` has reached `max_record_count` before it.
+std::optional<ObjectId> append_references(const ShardState& state, NodeId node,
+                                          proto::ListReferencesResponse& response,
                                           std::span<const TailSegment> segments,
                                           const ChunkTable& chunks, ObjectId first_chunk,
                                           size_t max_record_count) {
   for (const auto& [segment, last_version] : segments) {
     if (const uint32_t index = find_fragment_index(segment.placement, node);
         index < kFragmentCount && first_chunk == ObjectId()) {
-      append_record(output, FragmentLength{{segment.id, shard, index},
-                                           uint64_t{segment.block_count} * kCellSize});
+      append_reference(state, {{segment.id, state.shard, index}, uint64_t{segment.block_count} * kCellSize},
+                       segment.missing_fragments, response);
     }
   }
   for (const Chunk& chunk : chunks.find_on_node(node)) {
     if (chunk.id < first_chunk) {
       continue;
     }
-    if (output.size() >= max_record_count * sizeof(FragmentLength)) {
+    if (response.fragments().size() >= max_record_count * sizeof(FragmentLength)) {
       return chunk.id;
     }
-    append_record(output, FragmentLength{chunk.get_fragment_id(
-                                             shard, find_fragment_index(chunk.placement, node)),
-                                         uint64_t{get_row_count(chunk.block_count)} * kRowSize});
+    const uint32_t index = find_fragment_index(chunk.placement, node);
+    append_reference(state, {chunk.get_fragment_id(state.shard, index), uint64_t{get_row_count(chunk.block_count)} * kRowSize},
+                     chunk.missing_fragments, response);
   }
   return std::nullopt;
 }
@@ -89,7 +105,7 @@ Result<proto::ListReferencesResponse> list_references(const ShardState& state,
   for (size_t examined_count = 0; table && examined_count < page_size;) {
     std::optional<ObjectId> next_chunk;
     const auto next_table = scan_tables(state, *table, 1, [&](auto segments, const auto& chunks) {
-      next_chunk = append_references(state.shard, node, *response.mutable_fragments(), segments,
+      next_chunk = append_references(state, node, response, segments,
                                      chunks, first_chunk, page_size);
       examined_count += 1 + segments.size() + chunks.size();
     });

@@ -26,4 +26,22 @@ which failed before the fix.
 
 **Cost.** One more fragment for each such repair, for up to 7 days.
 
-**What remains.** The copy is omitted if no confirmed disk accepts it, and is not rebuilt if its node dies.
+## Further failures during the 7 days
+
+The copy was omitted if no confirmed disk accepted it, and was not rebuilt if its node died. The source of a destage or a compaction was lost with its fourth node,
+although the chunk itself had been repaired after each failure.
+
+| Option | Verdict |
+|---|---|
+| Rebuild the fragments of each source. | A source is often unreadable until the originals return. It also holds dead blocks, may be a segment, which has no repair names, and may belong to another shard. |
+| Copy fragments of the chunk from interim disks to confirmed ones, and retain them as one more source. | Chosen. The chunk is readable now, and the reader already combines its placements. No stored format changes. |
+| Do that for every chunk with sources. | It needs no trigger, but takes space from clusters that have merely replaced four disks. |
+
+**Fix.** `SourceRepairPlanner` orders the fewest copies that leave a chunk 8 fragments if all interim disks leave.
+
+**Tests.** `RepairSourceTest` and `CompactionSourceTest`, whose reads hang without the fix.
+
+**Cost.** For such a chunk, one more fragment for each interim or lost one above three, for up to 7 days. The shard's leader scans its source table once a second.
+
+**What remains.** Nothing is copied if no confirmed disk has space. A damaged fragment of a source is not noticed while its node runs. Originals that return after 7 days
+[cannot be covered with finite space](../losses-beyond-the-fault-model.md).

@@ -4,6 +4,7 @@
 
 #include "chunk/chunk_encoder.h"
 #include "chunk/source_list.h"
+#include "chunk/source_placement.h"
 
 namespace caldera {
 namespace {
@@ -148,6 +149,33 @@ Task<Result<RebuiltChunk>> rebuild_fragments(ObjectIo& io, Session& session, Chu
                         rebuilt & ~stored, chunk.id);
   }
   co_return RebuiltChunk{std::move(written), stored, std::move(status)};
+}
+
+Task<Status> add_source_fragments(ObjectIo& io, Session& session, Chunk chunk,
+                                  FragmentMask targets) {
+  Chunk source = chunk;
+  for (const uint32_t index : list_fragments(targets)) {
+    const std::optional<NodeId> node = choose_source_node(io.cluster, io.nodes, source, {});
+    if (!node) {
+      co_return make_error(ErrorCode::kNoSpace,
+                           "no confirmed disk can take a copy of fragment {} of chunk {}", index,
+                           chunk.id);
+    }
+    CO_ASSIGN_OR_RETURN(const RebuiltChunk copy,
+                        co_await rebuild_fragments(io, session, source, to_fragment_mask(index),
+                                                   proto::SPACE_CLASS_MOVE, *node));
+    CO_RETURN_IF_ERROR(copy.status);
+    if (copy.chunk.placement[index] != *node) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "node {} has not stored the copy of fragment {} of chunk {}", *node,
+                           index, chunk.id);
+    }
+    source = copy.chunk;
+    SourceList sources(session.get_shard());
+    sources.add_blocks(session.get_shard(), source, {.block_count = chunk.block_count});
+    CO_RETURN_IF_ERROR(co_await sources.retain_sources(io.cluster, chunk));
+  }
+  co_return Status();
 }
 
 RepairPlan plan_repair(NodeSelector& nodes, const Placement& placement, RepairPlan requested,

@@ -22,6 +22,11 @@ Task<Result<RebuiltChunk>> rebuild_fragments(
     ObjectIo& io, Session& session, Chunk chunk, FragmentMask targets,
     proto::SpaceClass space_class = proto::SPACE_CLASS_REPAIR, NodeId destination = NodeId());
 
+// Copies the fragments `targets` of `chunk` to confirmed disks, and makes the shard retain the
+// copies as a source of `chunk`. The chunk itself does not change.
+Task<Status> add_source_fragments(ObjectIo& io, Session& session, Chunk chunk,
+                                  FragmentMask targets);
+
 struct RepairPlan {
   FragmentMask targets = 0;
   NodeId destination;

@@ -48,8 +48,8 @@ Task<Result<Chunk>> combine_placements(StripeReader& stripes, ReadPriority prior
   co_return combined;
 }
 
-// Sources are not repaired. So the placements that a chunk has had may have 8 fragments together,
-// although none has them alone. Returns a source for each such combination.
+// A source never changes. So the placements of a chunk among its sources may have 8 fragments
+// together, although none has them alone. Returns a source for each such combination.
 Task<Result<std::vector<proto::Source>>> combine_sources(
     StripeReader& stripes, ReadPriority priority, const proto::FindSourcesResponse& response) {
   std::map<std::tuple<uint32_t, ObjectId, std::string>, std::vector<proto::Source>> groups;

@@ -73,8 +73,8 @@ class Reconciler {
   bool has_lacked_fragments_ = false;
   bool is_reporting_ = false;
   std::vector<FragmentId> damaged_fragments_;
-  // Since the request for the current page, which may still list them, or possibly before a recovery
-  // of the shard. Unset between passes.
+  // Since the request for the current page, which may still list them, or possibly before a
+  // recovery of the shard. Unset between passes.
   std::optional<HashSet<FragmentId>> deleted_fragments_;
   WaitQueue damage_found_;
   TaskScope tasks_;

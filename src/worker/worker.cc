@@ -178,6 +178,11 @@ class Worker final : public JobExecutor {
       co_return make_error(ErrorCode::kInvalidArgument, "invalid fragments={:#x} for chunk {}",
                            job.fragments(), chunk.id);
     }
+    const uint64_t fragment_size = uint64_t{get_row_count(chunk.block_count)} * kRowSize;
+    if (job.adds_source()) {
+      co_await sleep_until(reserve_repair_time(fragment_size * count_fragments(job.fragments())));
+      co_return co_await add_source_fragments(io_, session, std::move(chunk), job.fragments());
+    }
     // A move is optional, and must not hold a repair's slot until a put times out.
     if (job.destination() != 0 && !io_.nodes.accepts_writes(NodeId(job.destination()))) {
       co_return make_error(ErrorCode::kConflict,
@@ -187,7 +192,6 @@ class Worker final : public JobExecutor {
     const RepairPlan plan = plan_repair(
         io_.nodes, chunk.placement,
         {static_cast<FragmentMask>(job.fragments()), NodeId(job.destination())}, job.space_class());
-    const uint64_t fragment_size = uint64_t{get_row_count(chunk.block_count)} * kRowSize;
     co_await sleep_until(reserve_repair_time(fragment_size * count_fragments(plan.targets)));
     const Instant start_time = get_time();
     CO_ASSIGN_OR_RETURN(const RebuiltChunk repaired,

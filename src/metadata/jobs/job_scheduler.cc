@@ -81,6 +81,7 @@ void JobScheduler::refresh_conditions(const HashMap<NodeId, StorageNode>& nodes,
   compactions_.record_space_sample(shard_count);
   remove_silent_workers();
   repairs_.advance_sweep();
+  source_repairs_.advance_sweep(nodes);
   spreads_.advance_sweep(nodes);
   moves_.record_sample(nodes, shard_count, compactions_.has_recent_cleaning(), has_changed);
 }
@@ -200,6 +201,7 @@ std::optional<proto::Job> JobScheduler::find_job(const proto::PollJobRequest& re
 
 std::optional<proto::RepairJob> JobScheduler::find_repair_job() {
   std::optional<proto::RepairJob> job = repairs_.claim_job(!compactions_.is_idle());
+  job = job || repairs_.has_jobs() ? job : source_repairs_.claim_job();
   job = job ? job : spreads_.claim_job();
   // Repair fills the emptiest nodes, so only writes without space justify moves beside it.
   const bool may_rebalance = !state_.history.is_reclamation_suspended() &&
@@ -232,6 +234,8 @@ void JobScheduler::release_job(const proto::Job& job, bool has_failed) {
   if (job.repair().destination() != 0) {
     spreads_.release_job(job.repair());
     moves_.release_job(job.repair());
+  } else if (job.repair().adds_source()) {
+    source_repairs_.release_job(job.repair(), has_failed);
   } else if (job.has_repair()) {
     repairs_.release_job(job.repair(), has_failed);
   } else if (job.has_destage()) {

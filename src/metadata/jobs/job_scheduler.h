@@ -9,6 +9,7 @@
 #include "metadata/jobs/measure_planner.h"
 #include "metadata/jobs/rebalance_planner.h"
 #include "metadata/jobs/repair_planner.h"
+#include "metadata/jobs/source_repair_planner.h"
 #include "metadata/jobs/spread_planner.h"
 
 namespace caldera {
@@ -54,7 +55,7 @@ class JobScheduler {
   // Whether neither commits nor a sweep call for frequent checks.
   bool is_idle() const {
     return compactions_.is_idle() && !compactions_.awaits_deletions() && repairs_.is_idle() &&
-           !spreads_.has_jobs() && !moves_.is_active();
+           source_repairs_.is_idle() && !spreads_.has_jobs() && !moves_.is_active();
   }
 
   // Whether the shard is idle, has no claimed job, and is polled by enough sessions before
@@ -86,6 +87,7 @@ class JobScheduler {
   const JobOptions& options_;
   ClusterConditions cluster_;
   RepairPlanner repairs_{state_, cluster_, options_};
+  SourceRepairPlanner source_repairs_{state_, cluster_, options_};
   CompactionPlanner compactions_{state_, cluster_, repairs_, options_};
   MapJobPlanner destages_;
   MapJobPlanner flattenings_;

@@ -43,8 +43,9 @@ std::optional<ObjectId> append_references(const ShardState& state, NodeId node,
   for (const auto& [segment, last_version] : segments) {
     if (const uint32_t index = find_fragment_index(segment.placement, node);
         index < kFragmentCount && first_chunk == ObjectId()) {
-      append_reference(state, {{segment.id, state.shard, index}, uint64_t{segment.block_count} * kCellSize},
-                       segment.missing_fragments, response);
+      append_reference(
+          state, {{segment.id, state.shard, index}, uint64_t{segment.block_count} * kCellSize},
+          segment.missing_fragments, response);
     }
   }
   for (const Chunk& chunk : chunks.find_on_node(node)) {
@@ -55,7 +56,9 @@ std::optional<ObjectId> append_references(const ShardState& state, NodeId node,
       return chunk.id;
     }
     const uint32_t index = find_fragment_index(chunk.placement, node);
-    append_reference(state, {chunk.get_fragment_id(state.shard, index), uint64_t{get_row_count(chunk.block_count)} * kRowSize},
+    append_reference(state,
+                     {chunk.get_fragment_id(state.shard, index),
+                      uint64_t{get_row_count(chunk.block_count)} * kRowSize},
                      chunk.missing_fragments, response);
   }
   return std::nullopt;
@@ -105,8 +108,8 @@ Result<proto::ListReferencesResponse> list_references(const ShardState& state,
   for (size_t examined_count = 0; table && examined_count < page_size;) {
     std::optional<ObjectId> next_chunk;
     const auto next_table = scan_tables(state, *table, 1, [&](auto segments, const auto& chunks) {
-      next_chunk = append_references(state, node, response, segments,
-                                     chunks, first_chunk, page_size);
+      next_chunk =
+          append_references(state, node, response, segments, chunks, first_chunk, page_size);
       examined_count += 1 + segments.size() + chunks.size();
     });
     first_chunk = next_chunk.value_or(ObjectId());

@@ -7,15 +7,6 @@
 namespace caldera {
 namespace {
 
-// Returns the names and the nodes of the fragments of `source`, which is a segment or a chunk.
-Result<Chunk> parse_stripe(const proto::Source& source) {
-  if (source.has_chunk()) {
-    return from_proto(source.chunk());
-  }
-  ASSIGN_OR_RETURN(const Segment segment, from_proto(source.segment()));
-  return Chunk{.id = segment.id, .placement = segment.placement};
-}
-
 Status validate_record(const proto::ChunkSources& record) {
   RETURN_IF_ERROR(from_proto(record.chunk()));
   for (const proto::Source& source : record.sources()) {
@@ -72,6 +63,14 @@ std::string encode_identity(proto::Source source) {
 }
 
 }  // namespace
+
+Result<Chunk> parse_stripe(const proto::Source& source) {
+  if (source.has_chunk()) {
+    return from_proto(source.chunk());
+  }
+  ASSIGN_OR_RETURN(const Segment segment, from_proto(source.segment()));
+  return Chunk{.id = segment.id, .placement = segment.placement};
+}
 
 std::optional<ObjectId> find_source_object(const proto::Source& source, ShardId shard) {
   if (source.shard() != shard.value || source.has_content()) {

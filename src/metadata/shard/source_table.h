@@ -39,6 +39,9 @@ class SourceTable {
   size_t byte_count_ = 0;
 };
 
+// Returns the names and the nodes of the fragments of `source`, which is a segment or a chunk.
+Result<Chunk> parse_stripe(const proto::Source& source);
+
 // Returns the segment or chunk of `source`, if that is an object of `shard`.
 std::optional<ObjectId> find_source_object(const proto::Source& source, ShardId shard);
 

@@ -144,6 +144,61 @@ TEST_P(OneSpareHostTest, ReadCombinesTheFragmentsOfAllPlacements) {
 
 INSTANTIATE_TEST_SUITE_P(Disks, OneSpareHostTest, testing::Values(Substitution{true, 12, 4}));
 
+class SourceRepairTest : public InterimDisksTest {
+ protected:
+  void crash_spare_nodes() {
+    for (Node* const node : nodes | std::views::drop(kFragmentCount)) {
+      node->process.crash();
+    }
+    simulator.run_for(1min);
+  }
+};
+
+using RepairSourceTest = SourceRepairTest;
+
+// The spare host is a fourth interim disk, so the repair adds a copy to the source.
+TEST_P(RepairSourceTest, ChunksSurviveTheDeathOfTheNodeWithTheCopy) {
+  crash_spare_nodes();
+  write_chunks("a");
+  swap_disks_in_turn();
+  nodes[10]->process.crash();
+  swap_disk(11);
+  nodes[11]->process.restart();
+  simulator.run_for(1min);
+  nodes[9]->process.crash();
+  simulator.run_for(1min);
+  worker.crash();
+  swap_disk(11);
+  return_disks();
+  expect_intact("a");
+}
+
+INSTANTIATE_TEST_SUITE_P(Disks, RepairSourceTest, testing::Values(Substitution{true, 12, 3}));
+
+using CompactionSourceTest = SourceRepairTest;
+
+TEST_P(CompactionSourceTest, ChunksSurviveTheDeathOfFourNodesOfTheirSources) {
+  crash_spare_nodes();
+  write_chunks("a");
+  run_on_old_copies();
+  discard_most_blocks("a");
+  ASSERT_GT(count_calls("retain_sources"), 0);
+  for (size_t index = kFragmentCount; index < nodes.size(); ++index) {
+    nodes[index]->process.restart();
+    nodes[index - 4]->process.crash();
+    simulator.run_for(40s);
+  }
+  // The copies then stop growing.
+  const uint64_t retention_count = count_calls("retain_sources");
+  simulator.run_for(15s);
+  EXPECT_EQ(count_calls("retain_sources"), retention_count);
+  worker.crash();
+  return_disks();
+  expect_intact("a");
+}
+
+INSTANTIATE_TEST_SUITE_P(Disks, CompactionSourceTest, testing::Values(Substitution{false, 15, 4}));
+
 using InterimSpareHostsTest = InterimDisksTest;
 
 // The first three interim disks get fragments without sources. Every spare host is interim too.

@@ -1,0 +1,175 @@
+#include "metadata/jobs/source_repair_planner.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "chunk/fragment_mask.h"
+
+namespace caldera {
+namespace {
+
+// Decides which fragments of one chunk need a copy.
+class SourceDiagnosis {
+ public:
+  SourceDiagnosis(const HashMap<NodeId, StorageNode>& nodes, const ClusterConditions& cluster,
+                  Instant failure_time, ShardId shard, const Chunk& chunk)
+      : nodes_(nodes),
+        cluster_(cluster),
+        failure_time_(failure_time),
+        shard_(shard),
+        chunk_(chunk) {}
+
+  // Returns the fewest fragments whose copies leave 8 after the return of any original disks.
+  FragmentMask select_targets(const proto::ChunkSources& record) const {
+    FragmentMask exposed = lost_ | on_substitutes_;
+    bool has_other_object = false;
+    bool has_degraded_object = false;
+    for (const proto::Source& source : record.sources()) {
+      if (source.has_content()) {
+        has_other_object = true;
+      } else if (const Chunk stripe = parse_stripe(source).value();
+                 source.shard() == shard_.value && stripe.id == chunk_.id) {
+        exposed &= ~(find_alternatives(stripe) & source.retained_fragments());
+      } else {
+        has_other_object = true;
+        has_degraded_object |= is_degraded(stripe);
+      }
+    }
+    if ((has_other_object && !has_degraded_object) || chunk_.has_lost_rows ||
+        count_fragments(lost_) > kParityFragmentCount) {
+      return 0;
+    }
+    FragmentMask targets = 0;
+    while (count_fragments(exposed & ~targets) > kParityFragmentCount) {
+      targets |= std::bit_floor(static_cast<FragmentMask>(exposed & ~lost_ & ~targets));
+    }
+    return targets;
+  }
+
+ private:
+  const proto::StorageNodeInfo& get_info(NodeId node) const {
+    const auto entry = nodes_.find(node);
+    return entry == nodes_.end() ? proto::StorageNodeInfo::default_instance() : entry->second.info;
+  }
+
+  FragmentMask find_lost_fragments(const Chunk& stripe) const {
+    return stripe.missing_fragments | select_fragments([&](uint32_t index) {
+             const ClusterConditions::Node node = cluster_.get_node(stripe.placement[index]);
+             return node.state == proto::NODE_STATE_RETIRED ||
+                    (node.down_time && *node.down_time <= failure_time_ && !node.is_in_maintenance);
+           });
+  }
+
+  FragmentMask find_fragments_on_substitutes(const Chunk& stripe) const {
+    return select_fragments([&](uint32_t index) {
+      const proto::StorageNodeInfo& info = get_info(stripe.placement[index]);
+      return info.substitution_time() != 0 && !info.accepts_data_loss();
+    });
+  }
+
+  // Whether `node` returns if the disk of the chunk's fragment `index` leaves.
+  bool is_original_of(NodeId node, uint32_t index) const {
+    return has_fragment(on_substitutes_ & ~lost_, index) &&
+           get_info(node).name() == get_info(chunk_.placement[index]).name();
+  }
+
+  // Returns the fragments that `stripe`, another placement of the chunk, can supply in its stead.
+  FragmentMask find_alternatives(const Chunk& stripe) const {
+    const FragmentMask unreliable =
+        find_lost_fragments(stripe) | find_fragments_on_substitutes(stripe);
+    return select_fragments([&](uint32_t index) {
+      return stripe.get_fragment_id(shard_, index) != chunk_.get_fragment_id(shard_, index) &&
+             (!has_fragment(unreliable, index) || is_original_of(stripe.placement[index], index));
+    });
+  }
+
+  // Whether `stripe` might tolerate at most one failure when the chunk needs it. The chunk needs it
+  // only after 4 original disks have returned.
+  bool is_degraded(const Chunk& stripe) const {
+    const FragmentMask lost = find_lost_fragments(stripe);
+    uint32_t original_count = 0;
+    for (const uint32_t index : list_fragments(lost)) {
+      original_count += select_fragments([&](uint32_t chunk_index) {
+                          return is_original_of(stripe.placement[index], chunk_index);
+                        }) != 0;
+    }
+    return count_fragments(lost) - std::min(original_count, kParityFragmentCount + 1) >=
+           kParityFragmentCount - 1;
+  }
+
+  const HashMap<NodeId, StorageNode>& nodes_;
+  const ClusterConditions& cluster_;
+  Instant failure_time_;  // A node that has been down since then has failed.
+  ShardId shard_;
+  const Chunk& chunk_;
+  FragmentMask lost_ = find_lost_fragments(chunk_);
+  FragmentMask on_substitutes_ = find_fragments_on_substitutes(chunk_);
+};
+
+bool has_confirmed_destination(const HashMap<NodeId, StorageNode>& nodes) {
+  return std::ranges::any_of(nodes, [](const auto& entry) {
+    return entry.second.info.substitution_time() == 0 && is_move_destination(entry.second.info);
+  });
+}
+
+}  // namespace
+
+void SourceRepairPlanner::advance_sweep(const HashMap<NodeId, StorageNode>& nodes) {
+  const auto& records = state_.sources.get_records();
+  if (!queue_.empty() || get_time() < next_sweep_time_) {
+    return;
+  }
+  // Workers of earlier releases reject these jobs.
+  if (records.empty() || state_.format_version < kFormatVersion5 ||
+      !has_confirmed_destination(nodes)) {
+    sweep_.reset();
+    return;
+  }
+  auto position = records.lower_bound({state_.shard, sweep_.value_or(ObjectId())});
+  for (size_t source_count = 0; position != records.end() && position->first.first == state_.shard;
+       ++position) {
+    const ObjectId id = position->first.second;
+    if (source_count >= options_.max_examined_chunk_count) {
+      sweep_ = id;
+      return;
+    }
+    source_count += position->second->sources().size();
+    if (const std::optional<Chunk> chunk = state_.find_chunk(id);
+        chunk && !claimed_chunks_.contains(id)) {
+      const SourceDiagnosis diagnosis(nodes, cluster_, get_time() - options_.repair_delay,
+                                      state_.shard, *chunk);
+      if (const FragmentMask targets = diagnosis.select_targets(*position->second); targets != 0) {
+        queue_.emplace(id, targets);
+      }
+    }
+  }
+  sweep_.reset();
+  next_sweep_time_ = get_time() + options_.repair_sweep_interval;
+}
+
+std::optional<proto::RepairJob> SourceRepairPlanner::claim_job() {
+  while (!queue_.empty() && claimed_chunks_.size() < options_.max_repair_job_count) {
+    const auto [id, targets] = *queue_.begin();
+    queue_.erase(queue_.begin());
+    if (const std::optional<Chunk> chunk = state_.find_chunk(id)) {
+      claimed_chunks_.insert(id);
+      proto::RepairJob job;
+      job.set_map(state_.references.find_owner(id)->map.value);
+      *job.mutable_chunk() = to_proto(*chunk);
+      job.set_fragments(targets);
+      job.set_space_class(proto::SPACE_CLASS_MOVE);
+      job.set_adds_source(true);
+      return job;
+    }
+  }
+  return std::nullopt;
+}
+
+void SourceRepairPlanner::release_job(const proto::RepairJob& job, bool has_failed) {
+  claimed_chunks_.erase(from_proto(job.chunk().id()));
+  if (has_failed) {
+    next_sweep_time_ = get_time() + options_.repair_delay;
+  }
+}
+
+}  // namespace caldera

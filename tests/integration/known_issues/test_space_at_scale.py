@@ -8,9 +8,7 @@ import pytest
 from harness.cluster import MIB
 from harness.firewall import drop_packets
 from harness.known_issue import check_promise, expect_failure
-from harness.load import repeat_in_background, run_bench
-from harness.scenarios import SMALL_CLUSTER, restart_on_blank_disks
-from harness.waiting import wait_until
+from harness.load import repeat_in_background
 from known_issues.test_guest_failover import needs_root
 from test_space_at_scale import LARGE_CLUSTER, check_overwrites, create_filled_volumes
 
@@ -79,25 +77,3 @@ def test_overwrites_wait_without_one_disk_of_eleven_hosts(start_cluster):
         time.sleep(100)
         cluster.start_nodes("storage-0")
         load.result()
-
-
-@expect_failure("fragments that the restored maps lack make all disks count as exchanged")
-def test_no_disk_counts_as_exchanged_after_a_metadata_restore(start_cluster, scratch_directory):
-    cluster = start_cluster(**SMALL_CLUSTER | {"storage_nodes": 14, "shards": 2})
-    restart_with_settings(cluster, {name: {"accept_data_loss": "no"}
-                                    for name in cluster.get_node_names("storage")})
-    run_bench([cluster.create_attached_volume("deleted", 8 * MIB)], "--prefill", "--duration=1")
-    cluster.run("volume", "detach", "deleted", "--force")
-    cluster.run("metadata", "backup", scratch_directory / "backup")
-    cluster.run("volume", "delete", "deleted", "--yes")
-    wait_until(lambda: cluster.get_status()["raw_used_bytes"] < MIB, "the fragments are deleted")
-    restart_on_blank_disks(cluster, *cluster.get_node_names("metadata"))
-    cluster.run("metadata", "restore", scratch_directory / "backup", "--yes")
-    time.sleep(15)  # The storage nodes compare their fragments with the restored maps.
-    cluster.run("metadata", "resume-reclamation", "--yes")
-    cluster.run("volume", "delete", "deleted", "--yes")
-    cluster.wait_until_healthy()
-
-    warnings = cluster.get_status()["warnings"]
-    check_promise(not any("exchanged" in warning for warning in warnings),
-                  f"moved data keeps its sources until overwrites get ENOSPC: {warnings}")

@@ -59,15 +59,17 @@ class LossCheck {
     if (suspect_maps_.empty() && maps_with_missing_parent_.empty()) {
       co_return Status();
     }
-    std::vector<Disk> disks;
+    std::map<ShardId, std::vector<Disk>> disks_by_shard;
     CO_RETURN_IF_ERROR(co_await run_for_each_shard(
-        context_, [&](ShardId shard) { return list_disks(shard, disks); }));
+        context_, [&](ShardId shard) { return list_disks(shard, disks_by_shard[shard]); }));
+    std::vector<Disk> disks;
+    for (auto& [shard, shard_disks] : disks_by_shard) {
+      std::ranges::move(shard_disks, std::back_inserter(disks));
+    }
     CO_RETURN_IF_ERROR(
         co_await run_for_each_item(disks, kConcurrentHeaderCount,
                                    [this](const Disk& disk) { return prefetch_ancestors(disk); }));
-    std::ranges::sort(disks, {}, [](const Disk& disk) {
-      return std::tuple(disk.snapshot.has_value(), disk.volume, disk.snapshot);
-    });
+    std::ranges::partition(disks, [](const Disk& disk) { return !disk.snapshot; });
     for (const Disk& disk : disks) {
       co_await check_disk(disk);
     }

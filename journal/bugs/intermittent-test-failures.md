@@ -6,3 +6,5 @@
 |---|---|---|
 | Each one that stops all nodes of a cluster. No failure was seen. | `dev up` selects a random one of 7,648 subnets that has no listener, which may be that of a stopped cluster. A run starts about 1,000 clusters. | The harness holds the subnet's reservation socket until the test ends. |
 | `TlsTest.WorkersEncryptWhileTheLoopDecrypts`, once, with a connect timeout. | Probably its niceness of 19 at a load of 100: the timeout is 1 s of real time. | The two executables that use the real clock run at normal priority. |
+| `test_device_outlasts_a_resize_and_an_interrupted_unmap`, once, at a load of 120. | The script did not end. Its poll for the 5 s wait of `unmap` had no exit if that wait had passed, which is the probable cause. | The script repeats an `unmap` that it has missed. It passes with a first poll after 12 s. |
+| `test_waiting_writes_block_no_command`, once, in the same minute. | `systemctl start` exceeded its default timeout of 25 s in the emulated guest. | The guests set `SYSTEMD_BUS_TIMEOUT` to the 5 minutes of all other waits. |

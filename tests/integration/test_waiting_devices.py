@@ -46,10 +46,17 @@ def check_busy_device_grows(cluster: Cluster, host: DeviceHost) -> None:
 
 
 def check_interrupted_unmap_changes_nothing(cluster: Cluster, host: DeviceHost) -> None:
+    """An unmap that fails before a poll has seen its wait of 5 s is repeated."""
     host.run(f"""exec 4<{DEVICE}
                  caldera volume unmap vm 4<&- &
-                 until grep -q nanosleep /proc/$!/wchan; do sleep 0.1; done
-                 kill $!; ! wait $!""")
+                 until grep -qs nanosleep /proc/$!/wchan && kill $!; do
+                   if test ! -e /proc/$!; then
+                     wait $! && exit 1
+                     caldera volume unmap vm 4<&- &
+                   fi
+                   sleep 0.1
+                 done
+                 ! wait $!""")
     assert json.loads(host.run("caldera device list --json"))[0]["device"] == "/dev/nbd0"
     assert get_clients(cluster)[0]["is_owner"]
 

@@ -8,15 +8,18 @@ from pathlib import Path
 from harness.cluster import BINARY, REPOSITORY_DIRECTORY
 from harness.guest import KERNEL_ARGUMENTS, find_kernel
 from harness.load import run_tool
+from harness.waiting import TIMEOUT_SECONDS
 
 SYSTEMD_PATH = "/lib/systemd/systemd"
 PROGRAM_PATHS = [SYSTEMD_PATH, *(f"/usr/bin/{name}" for name in
                                  ("systemctl", "bash", "install", "sleep", "stat"))]
-SCRIPT_UNIT = """[Unit]
+# By default, systemctl fails after 25 s, which an emulated guest on a busy machine can exceed.
+SCRIPT_UNIT = f"""[Unit]
 Wants=multi-user.target
 SuccessAction=poweroff-immediate
 FailureAction=poweroff-immediate
 [Service]
+Environment=SYSTEMD_BUS_TIMEOUT={TIMEOUT_SECONDS}
 ExecStart=/usr/bin/bash /root/script
 StandardOutput=file:/dev/ttyS0
 """

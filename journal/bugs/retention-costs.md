@@ -13,5 +13,9 @@ disks after 40 s instead.
 
 **Cost.** The registration of a returning disk first asks every shard. If one does not answer, the disk is unconfirmed.
 
+**Replacing the sources by copies** was considered when [source repair](unrepaired-sources.md#further-failures-during-the-7-days) was built, and not tried. A chunk with 8
+fragments on confirmed disks survives the return without its other sources, so a drain could finish, and dead blocks could go. But after the return it
+would tolerate no failure, where an intact source tolerates three. It also needs confirmed disks, which the worst case lacks.
+
 **What remains.** A disk that returns after most of its fragments were rebuilt looks like a stale file below a mount point,
 and stays unconfirmed. Recent replacements also [reduce the writable space](writable-bytes-after-replacements.md).

@@ -49,6 +49,10 @@ answer. It now keeps the first result, which also saves that round in configured
 [docs/performance.md](../docs/performance.md#gateway-faults) has the run: at most 1.1 s for a kill, 1.0 s for a pause and 1.3 s for a partition. After a planned
 move, reads waited 92 ms and writes 240 ms, so writes miss the target of 100 ms. The new holder's writes stayed slow for a second, which was not examined.
 
+A later search for a timeout on that path found none. In the simulator, one relayed volume was written continuously during six moves. The longest write took 46 ms in the
+first move, and 13 to 15 ms in the others (`PlannedMoveDelaysNoWriteByATimeout`). The simulator charges no CPU time, so the 240 ms may come from opening 20 loaded
+volumes on one busy thread, where the longest write without a fault took 77 ms. That was not measured, and nothing was changed.
+
 ## Tests that changed
 
 A relay now avoids a blocked link or forwarder, so the tests that hold its writes there no longer held anything. Their relays use an address

@@ -185,6 +185,27 @@ TEST_F(DefaultFailoverTest, GuestFollowsAMoveToTheHolderItself) {
   check_write_within(guest, 100ms);
 }
 
+TEST_F(DefaultFailoverTest, PlannedMoveDelaysNoWriteByATimeout) {
+  nbd::Client& guest = start_owner();
+  Simulator& simulator = cluster->get_simulator();
+  for (size_t index = 1; index <= 6; ++index) {
+    std::optional<Status> status;
+    cluster->get_client().spawn(
+        store_result(management::move_volumes(cluster->make_context(), {kVolume},
+                                              get_gateway(index % 3).get_name()),
+                     status));
+    Duration max_latency{};
+    for (const Instant end_time = simulator.get_time() + 2s; simulator.get_time() < end_time;) {
+      const Instant start_time = simulator.get_time();
+      ASSERT_TRUE(write_block(guest, 1, 'b'));
+      max_latency = std::max(max_latency, simulator.get_time() - start_time);
+    }
+    ASSERT_TRUE(status && *status);
+    EXPECT_EQ(find_holder_index(), index % 3);
+    EXPECT_LT(max_latency, 100ms);
+  }
+}
+
 TEST_F(DefaultFailoverTest, GuestLeavesAGatewayThatPausesAtAnyStepOfAMove) {
   nbd::Client& guest = start_owner();
   for (Duration delay{}; delay < 12ms; delay += 300us) {

@@ -10,6 +10,7 @@
 #include "gateway/commit_sender.h"
 #include "gateway/shard_session.h"
 
+#include "base/experiment.h"
 namespace caldera {
 namespace {
 
@@ -216,6 +217,7 @@ void Committer::send_waiting_commits() {
 
 Task<> Committer::run_commit(Queue& queue, std::vector<WriteGroup> groups) {
   const Instant start_time = get_cached_time();
+  trace_event("COMMIT");
   const uint64_t sequence = queue.sent_count++;
   const std::string request = build_request(groups.front().lease->session->get_session(), groups);
   bool may_be_applied = false;
@@ -235,6 +237,7 @@ Task<> Committer::run_commit(Queue& queue, std::vector<WriteGroup> groups) {
   last_latency_ = get_cached_time() - start_time;
   kCommitStage.add(last_latency_);
   CALDERA_ASSERT(!results || results->size() == groups.size());
+  trace_event("COMMITTED");
   prefetch_groups(groups);
   for (size_t index = 0; index < groups.size(); ++index) {
     finish_group(
@@ -242,6 +245,7 @@ Task<> Committer::run_commit(Queue& queue, std::vector<WriteGroup> groups) {
         results ? Result<MapCommitResult>((*results)[index]) : std::unexpected(results.error()),
         may_be_applied);
   }
+  trace_event("finished");
   ++queue.resolved_count;
   queue.commit_resolved.notify_all();
   send_callback_.schedule_last();

@@ -4,7 +4,6 @@
 
 #include "base/assert.h"
 
-#include "base/experiment.h"
 namespace caldera {
 namespace {
 
@@ -45,8 +44,8 @@ void BatchPacer::record_batch(const Batch& batch) {
   next_batch_time_ = batch.start_time + interval;
   if (defer_input_ && batch.volume_count >= kMinDeferralVolumeCount &&
       batch.block_count >= kMinDeferralBlockCount) {
-    const int64_t poll_count = interval / kMaxInputPeriod + 1 + get_switch(7);
-    defer_input_(next_batch_time_ - 1ns * get_switch(3), interval / poll_count + 1ns);
+    const int64_t poll_count = interval / kMaxInputPeriod + 1;
+    defer_input_(next_batch_time_, interval / poll_count + 1ns);
   }
 }
 

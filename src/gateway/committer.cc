@@ -10,7 +10,6 @@
 #include "gateway/commit_sender.h"
 #include "gateway/shard_session.h"
 
-#include "base/experiment.h"
 namespace caldera {
 namespace {
 
@@ -217,7 +216,6 @@ void Committer::send_waiting_commits() {
 
 Task<> Committer::run_commit(Queue& queue, std::vector<WriteGroup> groups) {
   const Instant start_time = get_cached_time();
-  trace_event("COMMIT");
   const uint64_t sequence = queue.sent_count++;
   const std::string request = build_request(groups.front().lease->session->get_session(), groups);
   bool may_be_applied = false;
@@ -237,7 +235,6 @@ Task<> Committer::run_commit(Queue& queue, std::vector<WriteGroup> groups) {
   last_latency_ = get_cached_time() - start_time;
   kCommitStage.add(last_latency_);
   CALDERA_ASSERT(!results || results->size() == groups.size());
-  trace_event("COMMITTED");
   prefetch_groups(groups);
   for (size_t index = 0; index < groups.size(); ++index) {
     finish_group(
@@ -245,7 +242,6 @@ Task<> Committer::run_commit(Queue& queue, std::vector<WriteGroup> groups) {
         results ? Result<MapCommitResult>((*results)[index]) : std::unexpected(results.error()),
         may_be_applied);
   }
-  trace_event("finished");
   ++queue.resolved_count;
   queue.commit_resolved.notify_all();
   send_callback_.schedule_last();

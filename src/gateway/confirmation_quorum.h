@@ -20,8 +20,7 @@ class ConfirmationQuorum {
 
   // Returns true if `session` was open and had no revoked lease at some moment during the call.
   // False proves nothing, and is immediate while no quorum is known. One call may run at a time.
-  // `flushes` is that of rpc::OutgoingMessage.
-  Task<bool> confirm_session(SessionId session, bool flushes);
+  Task<bool> confirm_session(SessionId session);
 
  private:
   struct Replica final : rpc::Call {
@@ -38,7 +37,7 @@ class ConfirmationQuorum {
   };
 
   void update_replicas();
-  void start_round(SessionId session, bool is_survey, bool flushes);
+  void start_round(SessionId session, bool is_survey);
   void evaluate_reports();
   bool select_quorum(const Replica& leader);
 

@@ -7,7 +7,6 @@
 #include "base/duration_histogram.h"
 #include "runtime/backoff.h"
 
-#include "base/experiment.h"
 namespace caldera {
 namespace {
 
@@ -125,18 +124,15 @@ void JournalWriter::start_batch() {
 
 Task<> JournalWriter::run_batch(Instant start_time) {
   ++batch_count_;
-  trace_event("BATCH", queue_.get_block_count());
   start_timer_.cancel();
   kQueueStage.add(start_time - queue_.get_start_time());
   JournalBatch batch(queue_.take_groups(options_.max_batch_block_count));
-  trace_event("coded");
   last_batch_size_ = batch.block_count;
   writing_volume_count_ = batch.groups.size();
   pacer_.record_batch(
       {start_time, writing_volume_count_, batch.block_count, queue_.get_active_flow_count()});
   const Status status = co_await store_batch(batch);
   throttle_.record_end(batch.block_count, status.has_value());
-  trace_event("APPENDED");
   for (WriteGroup& group : batch.groups) {
     if (status) {
       committer_.submit(std::move(group));

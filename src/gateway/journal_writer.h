@@ -7,7 +7,6 @@
 #include "gateway/options.h"
 #include "gateway/space_throttle.h"
 
-#include "base/experiment.h"
 namespace caldera {
 
 // Appends the small writes of all volumes to their segments, with one message for each
@@ -61,7 +60,7 @@ class JournalWriter {
 
   Callback start_callback_{[this] { start_batch(); }};
   // The clients that are read at the same time then join the batch.
-  Callback start_timer_{[this] { if (get_switch(3)) { Scheduler::get_current().schedule_after_output(start_callback_); } else { start_callback_.schedule_last(); } }};
+  Callback start_timer_{[this] { start_callback_.schedule_last(); }};
   TaskScope batches_;
 };
 

@@ -8,18 +8,11 @@
 #include "base/scope_exit.h"
 #include "protocol/shard_methods.h"
 
-#include "base/experiment.h"
 namespace caldera {
 namespace {
 
 constexpr Duration kReleaseRetryInterval = 100ms;
 constexpr Duration kConfirmationRetryInterval = 20ms;
-
-// A confirmation for this many requests leaves before the other output of its loop iteration. It
-// does not wait for a predecessor that has been in flight for the interval, because each later one
-// would then start late too. See journal/read-confirmation.md.
-constexpr uint64_t kMinUrgentRequestCount = 8;
-constexpr Duration kMinOverlapInterval = 750us;
 
 const StageHistogram kConfirmationStage("read_confirmation");
 const Counter kBarrierConfirmations("read_confirmations_by_barrier");
@@ -159,51 +152,31 @@ void ShardSession::end_revoked_leases(const std::set<LeaseId>& revoked_leases) {
 }
 
 uint64_t ShardSession::request_confirmation() {
-  ++waiting_request_count_;
-  schedule_confirmation();
-  return started_confirmation_count_ + 1;
+  requested_confirmation_count_ = started_confirmation_count_ + 1;
+  if (confirmations_.empty() && !session_->is_closed()) {
+    confirmations_.spawn(send_confirmations());
+  }
+  return requested_confirmation_count_;
 }
 
-// Requests that arrive together share a confirmation.
-void ShardSession::schedule_confirmation() {
-  if (waiting_request_count_ > 0 && !confirmation_starter_.is_pending()) {
-    Scheduler::get_current().schedule(confirmation_starter_);
+// An error says nothing about a lease. The renewals report the end of the session.
+Task<> ShardSession::send_confirmations() {
+  while (finished_confirmation_count_ < requested_confirmation_count_) {
+    co_await yield_to_ready_tasks();  // Requests that arrive together share a confirmation.
+    const uint64_t number = ++started_confirmation_count_;
+    const Instant start_time = get_cached_time();
+    bool is_confirmed = co_await quorum_.confirm_session(session_->get_id());
+    if (!is_confirmed) {
+      is_confirmed = (co_await load_revocations()).has_value();
+    }
+    if (is_confirmed) {
+      kConfirmationStage.add(get_cached_time() - start_time);
+      finished_confirmation_count_ = number;
+      confirmation_finished_.notify_all();
+    } else {
+      co_await sleep_for(kConfirmationRetryInterval);
+    }
   }
-}
-
-void ShardSession::start_confirmation() {
-  const auto slot = std::ranges::find(confirmation_slots_, false, &ConfirmationSlot::is_in_use);
-  const bool may_overlap = get_switch(4) && waiting_request_count_ >= kMinUrgentRequestCount &&
-                           get_cached_time() >= confirmation_start_time_ + kMinOverlapInterval;
-  if (!session_->is_closed() && slot != confirmation_slots_.end() &&
-      (confirmations_.empty() || may_overlap)) {
-    confirmations_.spawn(send_confirmation(*slot));
-  }
-}
-
-// It also confirms the requests of earlier confirmations, so they may finish in any order. An error
-// says nothing about a lease. The renewals report the end of the session.
-Task<> ShardSession::send_confirmation(ConfirmationSlot& slot) {
-  slot.is_in_use = true;
-  const uint64_t number = ++started_confirmation_count_;
-  const bool is_urgent = std::exchange(waiting_request_count_, 0) >= kMinUrgentRequestCount;
-  const Instant start_time = confirmation_start_time_ = get_cached_time();
-  trace_event("CONF");
-  bool is_confirmed = co_await slot.quorum.confirm_session(session_->get_id(), is_urgent && get_switch(0));
-  if (!is_confirmed) {
-    is_confirmed = (co_await load_revocations()).has_value();
-  }
-  if (is_confirmed) {
-    trace_event("CONF_DONE");
-    kConfirmationStage.add(get_cached_time() - start_time);
-    finished_confirmation_count_ = std::max(finished_confirmation_count_, number);
-    confirmation_finished_.notify_all();
-  } else {
-    co_await sleep_for(kConfirmationRetryInterval);
-    waiting_request_count_ += is_confirmation_finished(number) ? 0 : 1;
-  }
-  slot.is_in_use = false;
-  schedule_confirmation();
 }
 
 Task<Status> ShardSession::load_revocations() {

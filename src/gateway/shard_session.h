@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <map>
 #include <memory>
 #include <set>
@@ -19,7 +18,7 @@ class ShardSession : public std::enable_shared_from_this<ShardSession> {
     std::shared_ptr<AttachmentLease> lease;  // Has no view yet, and may already have ended.
   };
 
-  ShardSession(ClusterClient& cluster, ShardId shard) : confirmation_slots_{{{{cluster, shard}}, {{cluster, shard}}}} {}
+  ShardSession(ClusterClient& cluster, ShardId shard) : quorum_(cluster, shard) {}
 
   // Returns after the first renewal, so no earlier process of this gateway holds an attachment.
   static Task<Result<std::shared_ptr<ShardSession>>> open(ClusterClient& cluster, ShardId shard,
@@ -55,19 +54,12 @@ class ShardSession : public std::enable_shared_from_this<ShardSession> {
  private:
   using LeaseId = std::pair<AttachmentId, Epoch>;
 
-  struct ConfirmationSlot {
-    ConfirmationQuorum quorum;
-    bool is_in_use = false;
-  };
-
   static std::set<LeaseId> parse_leases(
       const google::protobuf::RepeatedPtrField<proto::AttachmentLease>& messages);
   bool is_releasing(AttachmentId attachment) const;
   void handle_renewal(const Result<proto::RenewSessionResponse>& renewal);
   void end_revoked_leases(const std::set<LeaseId>& revoked_leases);
-  void schedule_confirmation();
-  void start_confirmation();
-  Task<> send_confirmation(ConfirmationSlot& slot);
+  Task<> send_confirmations();
   Task<Status> load_revocations();
 
   IntrusiveList<AttachmentLease> leases_;
@@ -76,13 +68,11 @@ class ShardSession : public std::enable_shared_from_this<ShardSession> {
   std::multiset<AttachmentId> opening_attachments_;
   WaitQueue renewed_;
   WaitQueue lease_released_;
-  uint64_t waiting_request_count_ = 0;  // Of the next confirmation.
+  uint64_t requested_confirmation_count_ = 0;
   uint64_t started_confirmation_count_ = 0;
   uint64_t finished_confirmation_count_ = 0;  // The maximum once the session has closed.
   WaitQueue confirmation_finished_;
-  Instant confirmation_start_time_;  // Of the newest one.
-  std::array<ConfirmationSlot, 2> confirmation_slots_;
-  Callback confirmation_starter_{[this] { start_confirmation(); }};
+  ConfirmationQuorum quorum_;
   std::unique_ptr<Session> session_;
   TaskScope releases_;
   TaskScope confirmations_;

@@ -2,7 +2,6 @@
 
 #include "gateway/volume.h"
 
-#include "base/experiment.h"
 namespace caldera {
 namespace {
 
@@ -97,7 +96,7 @@ void VolumeReader::update_poller() {
 // volume with writes in flight waits for one, so a client at queue depth 1 never does.
 Instant VolumeReader::Read::get_send_deadline(NodeId node) const {
   const Volume& volume = reader->volume_;
-  return !get_switch(8) && volume.get_lease() && volume.get_lease()->pending_entry_count > 0
+  return volume.get_lease() && volume.get_lease()->pending_entry_count > 0
              ? volume.get_write_path().get_read_send_deadline(node)
              : kEndOfIteration;
 }

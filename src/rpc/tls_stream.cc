@@ -8,7 +8,6 @@
 #include "rpc/error_details.h"
 #include "runtime/uring/socket_stream.h"
 
-#include "base/experiment.h"
 namespace caldera::rpc {
 namespace {
 
@@ -302,7 +301,6 @@ void TlsStream::encrypt_record() {
 
 bool TlsStream::write_record(ByteSpan record) {
   size_t written = 0;
-  get_switch(6) ? SSL_clear_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS) : SSL_set_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);
   return SSL_write_ex(ssl_.get(), record.data(), record.size(), &written) == 1 &&
          (++record_count_ % kRecordsPerKey != 0 || update_key(ssl_.get()));
 }

@@ -29,8 +29,6 @@ void Scheduler::schedule_last(Runnable& runnable) { enqueue(runnable, last_); }
 
 void Scheduler::schedule_output(Runnable& runnable) { enqueue(runnable, output_); }
 
-void Scheduler::schedule_after_output(Runnable& runnable) { enqueue(runnable, after_output_); }
-
 void Scheduler::schedule_after_poll(Runnable& runnable) {
   runnable.cancel();
   after_poll_.push_back(runnable);
@@ -70,8 +68,6 @@ void Scheduler::run_foreground() {
       run_first(last_);
     } else if (!output_.empty()) {
       run_first(output_);
-    } else if (!after_output_.empty()) {
-      run_first(after_output_);
     } else {
       return;
     }
@@ -79,7 +75,7 @@ void Scheduler::run_foreground() {
 }
 
 std::optional<Instant> Scheduler::get_next_deadline() const {
-  if (!ready_.empty() || !last_.empty() || !output_.empty() || !after_output_.empty() || !background_.empty() ||
+  if (!ready_.empty() || !last_.empty() || !output_.empty() || !background_.empty() ||
       !after_poll_.empty()) {
     return Instant::min();
   }

@@ -95,10 +95,6 @@ class Scheduler {
   // Runs `runnable` after the work of schedule_last(), whose output it sends.
   void schedule_output(Runnable& runnable);
 
-  // Runs `runnable` once the other work of the iteration has sent its output. It is for long work,
-  // behind which that output would otherwise wait.
-  void schedule_after_output(Runnable& runnable);
-
   // Runs `runnable` in the next call of run_ready(), so that I/O is polled first.
   void schedule_after_poll(Runnable& runnable);
 
@@ -147,7 +143,6 @@ class Scheduler {
   IntrusiveList<Runnable> ready_;
   IntrusiveList<Runnable> last_;
   IntrusiveList<Runnable> output_;
-  IntrusiveList<Runnable> after_output_;
   IntrusiveList<Runnable> background_;
   IntrusiveList<Runnable> after_poll_;
   boost::intrusive::multiset<Runnable, boost::intrusive::compare<DeadlineOrder>,

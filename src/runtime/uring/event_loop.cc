@@ -16,7 +16,6 @@
 #include "runtime/uring/socket_network.h"
 #include "runtime/uring/termination_signal.h"
 
-#include "base/experiment.h"
 namespace caldera {
 namespace {
 
@@ -169,8 +168,7 @@ void EventLoop::run_until_finished(Task<> task) {
   scope.spawn(std::move(task));
   scheduler.run_ready();
   while (!scope.empty()) {
-    WakeupCoalescing coalescing = scheduler.take_wakeup_coalescing();
-    if (get_switch(2) && coalescing.max_delay < 2ms && !is_traced_thread) { coalescing = {}; }
+    const WakeupCoalescing coalescing = scheduler.take_wakeup_coalescing();
     std::optional<Duration> timeout;
     if (const std::optional<Instant> deadline = scheduler.get_next_deadline()) {
       const Instant now = state_->clock.get_time();

@@ -6,7 +6,6 @@
 #include <array>
 #include <span>
 
-#include "base/experiment.h"
 namespace caldera::uring {
 
 static_assert(EPOLLRDHUP == POLLRDHUP && EPOLLHUP == POLLHUP && EPOLLERR == POLLERR);
@@ -59,13 +58,12 @@ void InputPoller::poll_sockets() {
     for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
       (*static_cast<Handler*>(event.data.ptr))(static_cast<int>(event.events));
     }
-    trace_event("POLL", event_count);
   } while (event_count == std::ssize(events));
-  get_switch(3) ? Scheduler::get_current().schedule_after_output(rescheduler_) : Scheduler::get_current().schedule_output(rescheduler_);
+  Scheduler::get_current().schedule_output(rescheduler_);
 }
 
 void InputPoller::schedule_poll() {
-  if (timer_.is_pending() || poller_.is_pending()) {
+  if (timer_.is_pending()) {
     return;
   }
   if (const Instant now = get_cached_time(); now < end_time_) {

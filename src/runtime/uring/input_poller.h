@@ -6,7 +6,6 @@
 #include "base/file_descriptor.h"
 #include "runtime/uring/ring.h"
 
-#include "base/experiment.h"
 namespace caldera::uring {
 
 // Reports the input of a set of sockets, either at once or only at set times. In the second mode
@@ -36,8 +35,7 @@ class InputPoller {
   std::shared_ptr<State> state_;
   Instant end_time_ = Instant::min();
   Duration period_{};
-  Callback timer_{[this] { if (get_switch(3)) { Scheduler::get_current().schedule_after_output(poller_); } else { poll_sockets(); } }};
-  Callback poller_{[this] { poll_sockets(); }};
+  Callback timer_{[this] { poll_sockets(); }};
   // It runs after the handlers' work, which may call defer_input().
   Callback rescheduler_{[this] { schedule_poll(); }};
 };

@@ -7,10 +7,8 @@
 #include "base/assert.h"
 #include "base/counters.h"
 #include "base/scope_exit.h"
-#include "runtime/uring/worker_pool.h"
 #include "runtime/wait.h"
 
-#include "base/experiment.h"
 namespace caldera::uring {
 namespace {
 
@@ -122,7 +120,6 @@ void Ring::poll(std::optional<Duration> timeout, unsigned completion_count) {
   completion_count = std::min(completion_count, kCompletionQueueSize);
   kLoopIterations.add();
   ++poll_count_;
-  trace_event("sleep", completion_count);
   if (worker_pool_ != nullptr) {
     update_utilization();
   }
@@ -140,10 +137,8 @@ void Ring::poll(std::optional<Duration> timeout, unsigned completion_count) {
   }
   if (worker_pool_ != nullptr) {
     poll_end_time_ = std::chrono::steady_clock::now();
-    if (get_switch(5)) worker_pool_->finish_jobs();
   }
   collect_completions();
-  trace_event("wake", completions_.size());
   dispatch_completions();
 }
 

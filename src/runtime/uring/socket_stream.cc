@@ -17,7 +17,6 @@
 #include "runtime/uring/worker_pool.h"
 #include "runtime/wait.h"
 
-#include "base/experiment.h"
 namespace caldera::uring {
 namespace {
 
@@ -83,18 +82,16 @@ class SocketStream::SendJob final : public WorkerPool::Job {
   SendJob(std::shared_ptr<Polls> polls, BufferChain input, Encoder encode)
       : polls_(std::move(polls)), input_(std::move(input)), encode_(std::move(encode)) {}
 
-  // A failure, or a remainder to send, needs the stream's thread.
-  bool execute() override {
+  void execute() override {
     const int socket = polls_->socket.get_value();
     if (!encode_) {
       result_ = send_buffers(socket, to_span(input_));
-      return std::cmp_not_equal(result_, get_total_size(input_));
+      return;
     }
     thread_local std::string output;
     output.clear();
     result_ = encode_(to_span(input_), output) ? send_bytes(socket, to_bytes(output)) : -EPROTO;
     unsent_output_ = output.substr(std::max<ssize_t>(result_, 0));
-    return result_ < 0 || !unsent_output_.empty();
   }
 
   void finish() override {
@@ -136,7 +133,6 @@ SocketStream::SocketStream(Ring& ring, FileDescriptor socket, std::string peer_n
 SocketStream::~SocketStream() {
   polls_->stream = nullptr;
   flush();
-  await_offloaded_send();  // The job keeps the socket open.
   ring_.cancel_operation(polls_->output);
   end_input(make_socket_error(ECANCELED));
 }
@@ -208,7 +204,6 @@ Result<size_t> SocketStream::receive_bytes(MutableByteSpan destination) {
 
 void SocketStream::send_output() {
   if (polls_->output.is_in_flight() || has_offloaded_output()) {
-    await_offloaded_send();
     return;
   }
   OutputQueue& output = get_output();
@@ -220,7 +215,6 @@ void SocketStream::send_output() {
   const ssize_t result =
       has_output_failed_ ? 0 : send_buffers(get_descriptor(), output.get_buffers());
   output.remove_prefix(std::max<ssize_t>(result, 0));
-  trace_event("s", result);
   record_send_result(result);
   start_output_poll();
 }
@@ -244,19 +238,8 @@ void SocketStream::offload_output(OutputQueue& input, Encoder encode) {
     offloaded_size_ += prefix.back().size();
   }
   input.remove_prefix(offloaded_size_);
-  auto job = std::make_unique<SendJob>(polls_, std::move(prefix), std::move(encode));
-  send_job_ = job.get();
-  ring_.get_worker_pool()->submit_job(std::move(job), offloaded_size_);
-  if (input.get_size() > 0) {
-    await_offloaded_send();
-  }
-}
-
-// A pool that has been destroyed has dropped the job.
-void SocketStream::await_offloaded_send() {
-  if (WorkerPool* const pool = ring_.get_worker_pool(); pool != nullptr && has_offloaded_output()) {
-    pool->await_job(*send_job_);
-  }
+  ring_.get_worker_pool()->submit_job(
+      std::make_unique<SendJob>(polls_, std::move(prefix), std::move(encode)), offloaded_size_);
 }
 
 void SocketStream::finish_offloaded_send(BufferChain unsent, ssize_t result) {
@@ -350,7 +333,6 @@ void SocketStream::enable_abortive_close() {
 
 Task<> SocketStream::wait_writable(size_t queued_bytes_limit) {
   while (get_queued_bytes() > queued_bytes_limit) {
-    await_offloaded_send();
     co_await sent_.wait();
   }
 }

@@ -62,7 +62,6 @@ class SocketStream final : public Stream {
   void send_output() override;
   Task<Result<DetachedStream>> detach_connection() override;
 
-  void await_offloaded_send();
   void finish_offloaded_send(BufferChain unsent, ssize_t result);
   void record_send_result(ssize_t result);
   void start_output_poll();
@@ -76,7 +75,6 @@ class SocketStream final : public Stream {
   std::shared_ptr<Polls> polls_;
   size_t bytes_since_wait_ = 0;
   size_t offloaded_size_ = 0;      // The input of the SendJob in progress.
-  SendJob* send_job_ = nullptr;  // Valid while has_offloaded_output().
   mutable int pending_error_ = 0;  // Of the socket, which reports it only once.
   bool is_next_send_inline_ = false;
   bool is_readable_ = false;

@@ -7,7 +7,6 @@
 #include "base/counters.h"
 #include "base/units.h"
 
-#include "base/experiment.h"
 namespace caldera::uring {
 namespace {
 
@@ -29,11 +28,10 @@ WorkerPool::WorkerPool(Ring& ring, size_t thread_count, double min_utilization)
           std::make_shared<FileDescriptor>(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))) {
   CALDERA_ASSERT(thread_count > 0 && completion_event_->is_open());
   ring_.set_worker_pool(this);
-  is_traced_thread = true;
   while (threads_.size() < thread_count) {
     threads_.emplace_back(&WorkerPool::run_worker, this);
   }
-  signal_receiver_.spawn(receive_signals());
+  finisher_.spawn(finish_jobs());
 }
 
 WorkerPool::~WorkerPool() {
@@ -52,12 +50,11 @@ bool WorkerPool::should_offload(size_t byte_count) {
   }
   inline_cost_ += kFixedJobCost + byte_count;
   return min_utilization_ == 0 ||
-         (inline_cost_ > kMaxInlineCost && ring_.get_utilization() >= min_utilization_ - get_switch(1) * 0.1);
+         (inline_cost_ > kMaxInlineCost && ring_.get_utilization() >= min_utilization_);
 }
 
 void WorkerPool::submit_job(std::unique_ptr<Job> job, size_t byte_count) {
   kOffloadedJobs.add();
-  ++unfinished_count_;
   new_cost_ += job->cost_ = kFixedJobCost + byte_count;
   new_jobs_.push_back(std::move(job));
   if (new_cost_ >= kCostPerWorker) {
@@ -80,7 +77,6 @@ void WorkerPool::publish_jobs() {
     awake_count_ += wakeup_count;
     wakeup_count_ += wakeup_count;
   }
-  trace_event("publish", new_jobs_.size());
   new_jobs_.clear();
   for (; wakeup_count > 0; --wakeup_count) {
     wakeup_.notify_one();
@@ -100,11 +96,11 @@ void WorkerPool::run_worker() {
       std::unique_ptr<Job> job = std::move(queued_jobs_.front());
       queued_jobs_.pop_front();
       lock.unlock();
-      const bool needs_wakeup = job->execute();
+      job->execute();
       lock.lock();
       pending_cost_ -= job->cost_;
-      job->is_executed_ = true;
-      const bool should_signal = needs_wakeup || job->is_awaited_ || (!get_switch(5) && (queued_jobs_.empty() || job->cost_ > 2 * kCostPerWorker));
+      // The stream of a large job probably has more output.
+      const bool should_signal = queued_jobs_.empty() || job->cost_ > 2 * kCostPerWorker;
       executed_jobs_.push_back(std::move(job));
       if (should_signal && !std::exchange(is_completion_signaled_, true)) {
         lock.unlock();
@@ -116,36 +112,19 @@ void WorkerPool::run_worker() {
   }
 }
 
-void WorkerPool::await_job(Job& job) {
-  const std::scoped_lock lock(mutex_);
-  job.is_awaited_ = true;
-  if (job.is_executed_) {
-    finisher_.schedule_last();
-  }
-}
-
-void WorkerPool::finish_jobs() {
-  if (unfinished_count_ == 0) {
-    return;
-  }
-  {
-    const std::scoped_lock lock(mutex_);
-    finishing_jobs_.swap(executed_jobs_);
-    is_completion_signaled_ = false;
-  }
-  unfinished_count_ -= finishing_jobs_.size();
-  for (const std::unique_ptr<Job>& job : finishing_jobs_) {
-    job->finish();
-  }
-  finishing_jobs_.clear();
-}
-
-Task<> WorkerPool::receive_signals() {
-  while (true) {
+Task<> WorkerPool::finish_jobs() {
+  for (JobList jobs;; jobs.clear()) {
     co_await ring_.wait_readable(completion_event_->get_value(), completion_event_);
     eventfd_t count = 0;
     ::eventfd_read(completion_event_->get_value(), &count);
-    finish_jobs();
+    {
+      const std::scoped_lock lock(mutex_);
+      jobs.swap(executed_jobs_);
+      is_completion_signaled_ = false;
+    }
+    for (const std::unique_ptr<Job>& job : jobs) {
+      job->finish();
+    }
   }
 }
 

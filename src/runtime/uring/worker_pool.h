@@ -22,16 +22,12 @@ class WorkerPool {
   class Job {
    public:
     virtual ~Job() = default;
-    // On a worker. Returns whether the thread of the Ring must wake for finish().
-    virtual bool execute() = 0;
-    // Afterwards, on that thread. It normally waits until something else has woken the thread.
-    virtual void finish() = 0;
+    virtual void execute() = 0;  // On a worker.
+    virtual void finish() = 0;   // Afterwards, on the thread of the Ring.
 
    private:
     friend class WorkerPool;
     size_t cost_ = 0;
-    bool is_awaited_ = false;  // `mutex_` guards both flags.
-    bool is_executed_ = false;
   };
 
   // Below this Ring::get_utilization(), a handoff would add latency and CPU time for no gain.
@@ -48,18 +44,12 @@ class WorkerPool {
   // `byte_count` is the size of the data that `job` processes.
   void submit_job(std::unique_ptr<Job> job, size_t byte_count);
 
-  // Makes the thread wake for the finish() of `job`, which is submitted and unfinished.
-  void await_job(Job& job);
-
-  // The Ring calls it after each wait.
-  void finish_jobs();
-
  private:
   using JobList = std::vector<std::unique_ptr<Job>>;
 
   void publish_jobs();
   void run_worker();
-  Task<> receive_signals();
+  Task<> finish_jobs();
 
   Ring& ring_;
   double min_utilization_;
@@ -68,9 +58,6 @@ class WorkerPool {
   JobList new_jobs_;
   size_t new_cost_ = 0;
   Callback publisher_{[this] { publish_jobs(); }};
-  size_t unfinished_count_ = 0;
-  JobList finishing_jobs_;
-  Callback finisher_{[this] { finish_jobs(); }};
   std::shared_ptr<FileDescriptor> completion_event_;
 
   std::mutex mutex_;  // Guards the following group.
@@ -84,7 +71,7 @@ class WorkerPool {
 
   std::condition_variable wakeup_;
   std::vector<std::jthread> threads_;
-  TaskScope signal_receiver_;
+  TaskScope finisher_;
 };
 
 }  // namespace caldera::uring

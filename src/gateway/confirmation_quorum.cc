@@ -17,7 +17,7 @@ constexpr int kLatencySmoothingFactor = 8;
 
 }  // namespace
 
-Task<bool> ConfirmationQuorum::confirm_session(SessionId session) {
+Task<bool> ConfirmationQuorum::confirm_session(SessionId session, bool flushes) {
   const Instant now = get_time();
   const bool is_survey =
       now >= survey_time_ + (has_failed_since_survey_ ? kSurveyRetryInterval : kSurveyInterval);
@@ -28,7 +28,7 @@ Task<bool> ConfirmationQuorum::confirm_session(SessionId session) {
   }
   if (is_survey || has_quorum_) {
     round_time_ = now;
-    start_round(session, is_survey);
+    start_round(session, is_survey, flushes);
   }
   // The reports of a round that has started earlier confirm nothing for this call.
   const bool awaits_round = std::exchange(has_quorum_, false);
@@ -55,7 +55,7 @@ void ConfirmationQuorum::update_replicas() {
   }
 }
 
-void ConfirmationQuorum::start_round(SessionId session, bool is_survey) {
+void ConfirmationQuorum::start_round(SessionId session, bool is_survey, bool flushes) {
   const ConfirmSessionRequest request{.shard = shard_.value, .session = session};
   is_confirmed_ = false;
   for (Replica& replica : replicas_) {
@@ -63,7 +63,7 @@ void ConfirmationQuorum::start_round(SessionId session, bool is_survey) {
     replica.report.reset();
     if (is_survey || replica.is_selected) {
       replica.channel.start_call(replica, methods::kConfirmSession,
-                                 {.body = get_record_bytes(request)});
+                                 {.body = get_record_bytes(request), .flushes = flushes});
     }
   }
 }

@@ -20,7 +20,8 @@ class ConfirmationQuorum {
 
   // Returns true if `session` was open and had no revoked lease at some moment during the call.
   // False proves nothing, and is immediate while no quorum is known. One call may run at a time.
-  Task<bool> confirm_session(SessionId session);
+  // `flushes` is that of rpc::OutgoingMessage.
+  Task<bool> confirm_session(SessionId session, bool flushes);
 
  private:
   struct Replica final : rpc::Call {
@@ -37,7 +38,7 @@ class ConfirmationQuorum {
   };
 
   void update_replicas();
-  void start_round(SessionId session, bool is_survey);
+  void start_round(SessionId session, bool is_survey, bool flushes);
   void evaluate_reports();
   bool select_quorum(const Replica& leader);
 

@@ -14,6 +14,10 @@ namespace {
 constexpr Duration kReleaseRetryInterval = 100ms;
 constexpr Duration kConfirmationRetryInterval = 20ms;
 
+// A confirmation for this many requests is sent at once, and so before the thread codes a batch. A
+// lone read sends its fetch first, which takes longer. See journal/read-confirmation.md.
+constexpr uint64_t kMinFlushedRequestCount = 8;
+
 const StageHistogram kConfirmationStage("read_confirmation");
 const Counter kBarrierConfirmations("read_confirmations_by_barrier");
 
@@ -152,6 +156,7 @@ void ShardSession::end_revoked_leases(const std::set<LeaseId>& revoked_leases) {
 }
 
 uint64_t ShardSession::request_confirmation() {
+  ++waiting_request_count_;
   requested_confirmation_count_ = started_confirmation_count_ + 1;
   if (confirmations_.empty() && !session_->is_closed()) {
     confirmations_.spawn(send_confirmations());
@@ -165,7 +170,8 @@ Task<> ShardSession::send_confirmations() {
     co_await yield_to_ready_tasks();  // Requests that arrive together share a confirmation.
     const uint64_t number = ++started_confirmation_count_;
     const Instant start_time = get_cached_time();
-    bool is_confirmed = co_await quorum_.confirm_session(session_->get_id());
+    const bool flushes = std::exchange(waiting_request_count_, 0) >= kMinFlushedRequestCount;
+    bool is_confirmed = co_await quorum_.confirm_session(session_->get_id(), flushes);
     if (!is_confirmed) {
       is_confirmed = (co_await load_revocations()).has_value();
     }

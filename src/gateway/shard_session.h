@@ -68,6 +68,7 @@ class ShardSession : public std::enable_shared_from_this<ShardSession> {
   std::multiset<AttachmentId> opening_attachments_;
   WaitQueue renewed_;
   WaitQueue lease_released_;
+  uint64_t waiting_request_count_ = 0;  // Of the next confirmation.
   uint64_t requested_confirmation_count_ = 0;
   uint64_t started_confirmation_count_ = 0;
   uint64_t finished_confirmation_count_ = 0;  // The maximum once the session has closed.

@@ -28,6 +28,10 @@
 namespace caldera {
 namespace {
 
+// A leader that sleeps until all acknowledgements of a commit have arrived also delays the
+// confirmations of reads. So it wakes for each event for this long after one.
+constexpr Duration kUncoalescedDuration = 10ms;
+
 // These neither show nor change a volume, so they work on a history that is rolled back or
 // unconfirmed. Shard::find_garbage(), list_references() and renew_session() have their own checks.
 constexpr std::array kInspectionMethods{methods::kFindGarbage.id, methods::kGetShardStatistics.id,
@@ -275,6 +279,7 @@ Result<std::string> ShardServer::confirm_session(ByteSpan request_bytes) {
   ASSIGN_OR_RETURN(const raft::TermReport report, shard->get_replica().get_group().report_term());
   if (report.is_leader) {
     RETURN_IF_ERROR(shard->check_leases_unrevoked(request.session));
+    Scheduler::get_current().coalesce_wakeups_until(get_cached_time() + kUncoalescedDuration, {});
   }
   std::string response;
   append_record(response,

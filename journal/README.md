@@ -22,6 +22,7 @@ Commit 5e7745e8 combines the first part of the work on 0.4.0, so the commits tha
 - [The cost of a commit on the metadata nodes](commit-path.md)
 - [The server side of a write's two durable rounds](commit-latency.md)
 - [What is left of the servers' cost](server-cost.md)
+- [The main job's reads, and what is left of its CPU time](switches-of-the-main-job.md)
 
 ## Reads and the block map
 

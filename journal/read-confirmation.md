@@ -69,4 +69,5 @@ reads its client sockets about once a millisecond, which limits the rounds in th
 With that pacing and one volume thread, 25,000 operations a second took 900 rounds a second, and 25 us of metadata CPU time for each
 operation. The median read took 2.8 ms, of which a round took 0.8 ms, on a gateway that used 0.95 cores. The leader's coalescing
 of wakeups is not the cause: without it, a round took as long. **The target of 1.4 ms was not reached there.** Not tried: sending the
-round before the thread codes the batch of the same loop iteration.
+round before the thread codes the batch of the same loop iteration. [A later experiment](switches-of-the-main-job.md) tried that, and found that the
+coalescing does delay a round.

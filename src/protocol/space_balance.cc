@@ -35,4 +35,36 @@ int64_t SpaceBalance::get_tolerance_bytes(const proto::NodeSpace& space) {
   return std::clamp(kMaxFragmentSize, space.capacity_bytes() / 50, space.capacity_bytes() / 20);
 }
 
+// A node with more than its largest share does not fill up, and the others take the rest. That
+// lowers the shares, so each pass finds more such nodes.
+uint64_t compute_evenly_available_bytes(std::span<const proto::NodeSpace* const> spaces) {
+  constexpr double kMaxShareFactor = 3;
+  constexpr int kMaxPassCount = 16;
+  double capacity_bytes = 0;
+  double byte_count = 0;
+  for (const proto::NodeSpace* const space : spaces) {
+    capacity_bytes += static_cast<double>(space->capacity_bytes());
+    byte_count += static_cast<double>(space->user_available_bytes());
+  }
+  for (int pass = 0; pass < kMaxPassCount && byte_count > 0; ++pass) {
+    double other_share = 1;
+    double other_bytes = 0;
+    for (const proto::NodeSpace* const space : spaces) {
+      const double max_share =
+          kMaxShareFactor * static_cast<double>(space->capacity_bytes()) / capacity_bytes;
+      const auto available_bytes = static_cast<double>(space->user_available_bytes());
+      if (available_bytes > max_share * byte_count) {
+        other_share -= max_share;
+      } else {
+        other_bytes += available_bytes;
+      }
+    }
+    if (other_bytes >= other_share * byte_count) {
+      break;
+    }
+    byte_count = other_bytes / other_share;
+  }
+  return static_cast<uint64_t>(byte_count);
+}
+
 }  // namespace caldera

@@ -27,4 +27,8 @@ class SpaceBalance {
   uint64_t imbalance_bytes_ = 0;
 };
 
+// Returns the available bytes that writes can fill before they concentrate on a few nodes: with its
+// copysets, a node takes at most about 3 times its share of the fragments.
+uint64_t compute_evenly_available_bytes(std::span<const proto::NodeSpace* const> spaces);
+
 }  // namespace caldera

@@ -30,10 +30,14 @@ double estimate_age(const Chunk& chunk, const proto::RelocationPolicy& policy) {
                     kMaxAge);
 }
 
-uint32_t count_absent_fragments(const Chunk& chunk, const proto::RelocationPolicy& policy) {
+uint32_t count_fragments_on(const Chunk& chunk, const auto& ascending_nodes) {
   return std::ranges::count_if(chunk.placement, [&](NodeId node) {
-    return std::ranges::binary_search(policy.absent_nodes(), node.value);
+    return std::ranges::binary_search(ascending_nodes, node.value);
   });
+}
+
+uint32_t count_absent_fragments(const Chunk& chunk, const proto::RelocationPolicy& policy) {
+  return count_fragments_on(chunk, policy.absent_nodes());
 }
 
 }  // namespace
@@ -43,12 +47,15 @@ int64_t count_freed_blocks(const Chunk& chunk, uint32_t absent_fragment_count) {
          chunk.live_block_count;
 }
 
-// The chunk has lost blocks at the rate log(1 + gain) / age, and is assumed to continue so.
+// The chunk has lost blocks at the rate log(1 + gain) / age, and is assumed to continue so. Its
+// copy can use the surplus nodes too, so unlike absent ones, they do not change whether it gains.
 double compute_victim_score(const Chunk& chunk, const proto::RelocationPolicy& policy) {
   const double gain =
       static_cast<double>(count_freed_blocks(chunk, count_absent_fragments(chunk, policy))) /
       chunk.live_block_count;
-  return gain > 0 ? estimate_age(chunk, policy) * (gain / std::log1p(gain) - 1) : 0;
+  const double scarce_share =
+      1 - static_cast<double>(count_fragments_on(chunk, policy.surplus_nodes())) / kFragmentCount;
+  return gain > 0 ? scarce_share * estimate_age(chunk, policy) * (gain / std::log1p(gain) - 1) : 0;
 }
 
 VictimSelection select_victims(std::span<const Chunk> chunks, const proto::CompactionJob& job) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/space_balance.h"
+
 namespace caldera {
 
 void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes,
@@ -10,7 +12,7 @@ void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes,
   absent_ = find_absent_nodes(nodes);
   hosts_by_class_ = {};
   HostSpaces hosts(live_bytes);
-  size_t healthy_count = 0;
+  std::vector<const proto::NodeSpace*> healthy_spaces;
   used_bytes_ = 0;
   for (const auto& [id, storage_node] : nodes) {
     Node& node = nodes_[id];
@@ -30,7 +32,7 @@ void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes,
     if (!node.is_healthy()) {
       continue;
     }
-    ++healthy_count;
+    healthy_spaces.push_back(&storage_node.info.space());
     hosts.add_node(node.host, storage_node.info.rack(), storage_node.info.space());
     hosts_by_class_[proto::SPACE_CLASS_USER].insert(node.host);
     if (has_space_for(proto::SPACE_CLASS_MOVE, storage_node.info.space())) {
@@ -38,6 +40,7 @@ void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes,
     }
   }
   record_failed_hosts(nodes);
+  record_surplus_nodes(nodes, hosts);
   can_hold_all_data_ =
       !is_outage(absent_.fraction) ||
       has_repair_space(to_raw_bytes(live_bytes), hosts.compute_balanced_capacity());
@@ -47,17 +50,20 @@ void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes,
     return;
   }
   space_ = hosts.measure_space();
+  evenly_available_bytes_ =
+      std::min(space_.available_bytes, compute_evenly_available_bytes(healthy_spaces));
   live_limit_ = find_live_limit(nodes);
   // The last sum of the live bytes may precede a deletion.
   needs_exact_counts_ =
       is_near_live_limit(std::min(to_raw_bytes(live_bytes), space_.used_bytes), live_limit_);
   live_fraction_ = static_cast<double>(to_raw_bytes(live_bytes)) /
                    static_cast<double>(space_.get_total_bytes() + 1);
-  relocation_budget_ = compute_relocation_budget(space_, healthy_count);
+  relocation_budget_ = compute_relocation_budget(space_, healthy_spaces.size());
 }
 
 double ClusterConditions::get_cleaning_free_fraction() const {
-  const double free_fraction = space_.get_free_fraction();
+  const double free_fraction =
+      ClusterSpace{space_.used_bytes, evenly_available_bytes_}.get_free_fraction();
   if (!is_view_stale_ || space_.used_bytes == 0) {
     return free_fraction;
   }
@@ -82,6 +88,21 @@ void ClusterConditions::record_failed_hosts(const HashMap<NodeId, StorageNode>& 
     Node& node = nodes_.at(id);
     node.failed_host_bytes = bytes_by_host.at(node.host);
   }
+}
+
+void ClusterConditions::record_surplus_nodes(const HashMap<NodeId, StorageNode>& nodes,
+                                             const HostSpaces& hosts) {
+  surplus_nodes_.clear();
+  const HashSet<std::string> racks = hosts.find_surplus_racks();
+  if (racks.empty()) {
+    return;
+  }
+  for (const auto& [id, storage_node] : nodes) {
+    if (racks.contains(storage_node.info.rack()) && nodes_.at(id).is_healthy()) {
+      surplus_nodes_.push_back(id);
+    }
+  }
+  std::ranges::sort(surplus_nodes_);
 }
 
 void ClusterConditions::record_unknown_node(NodeId id) {

@@ -49,8 +49,13 @@ class ClusterConditions {
   const std::vector<NodeId>& get_absent_nodes() const { return absent_.nodes; }
   const ClusterSpace& get_space() const { return space_; }
 
-  // The free fraction that paces cleaning. Without new sums of the live bytes, gateways apply the
-  // live limit to the used bytes. So while the view is stale, only the space below it is free.
+  // The healthy nodes of HostSpaces::find_surplus_racks(), in ascending order.
+  const std::vector<NodeId>& get_surplus_nodes() const { return surplus_nodes_; }
+
+  // The free fraction that paces cleaning. It omits the space that only a few nodes of a large
+  // cluster have, because all writes would go to them. Without new sums of the live bytes, gateways
+  // apply the live limit to the used bytes. So while the view is stale, only the space below it is
+  // free.
   double get_cleaning_free_fraction() const;
 
   // Of get_space(), or 0 if it is unknown.
@@ -70,12 +75,15 @@ class ClusterConditions {
 
  private:
   void record_failed_hosts(const HashMap<NodeId, StorageNode>& nodes);
+  void record_surplus_nodes(const HashMap<NodeId, StorageNode>& nodes, const HostSpaces& hosts);
 
   HashMap<NodeId, Node> nodes_;
   FailureDomainMap domains_;
   std::array<HashSet<HostDomain>, proto::SPACE_CLASS_USER + 1> hosts_by_class_;
   AbsentNodes absent_;
+  std::vector<NodeId> surplus_nodes_;
   ClusterSpace space_;
+  uint64_t evenly_available_bytes_ = 0;  // At most those of `space_`.
   uint64_t used_bytes_ = 0;
   uint64_t live_limit_ = kNoLiveLimit;
   bool is_view_stale_ = false;

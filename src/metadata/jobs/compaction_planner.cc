@@ -369,6 +369,9 @@ proto::CompactionJob CompactionPlanner::make_job(const Subject& subject) const {
   for (const NodeId node : cluster_.get_absent_nodes()) {
     policy.add_absent_nodes(node.value);
   }
+  for (const NodeId node : cluster_.get_surplus_nodes()) {
+    policy.add_surplus_nodes(node.value);
+  }
   activity_.set_age_estimate(subject.key.map, policy);
   return job;
 }

@@ -13,6 +13,8 @@ namespace {
 // These bound the work of one sample, also if no move is possible.
 constexpr size_t kChunksPerSample = 4096;
 constexpr size_t kDestinationsPerChunk = 16;
+// A large rack or disk stays below the average for good, and no chunk can move to it.
+constexpr size_t kMaxRefusedMovesPerSample = 1024;
 
 const Counter kRebalanceJobs("rebalance_jobs");
 
@@ -25,6 +27,9 @@ int64_t get_fragment_size(const Chunk& chunk) {
 void RebalancePlanner::record_sample(const HashMap<NodeId, StorageNode>& nodes, size_t shard_count,
                                      bool is_cleaning, bool have_nodes_changed) {
   shard_count_ = std::max<size_t>(shard_count, 1);
+  refused_move_count_ = 0;
+  // In a large cluster, a node's space also waits for its turn in the view.
+  report_delay_ = options_.space_report_delay + 1s * (nodes.size() / kSpaceUpdatesPerSecond);
   if (std::exchange(was_cleaning_, is_cleaning) == is_cleaning && !have_nodes_changed &&
       is_balanced_) {
     return;
@@ -108,7 +113,8 @@ void RebalancePlanner::apply_move(const Move& move) {
 }
 
 std::optional<proto::RepairJob> RebalancePlanner::claim_job() {
-  while (!queue_.empty() && claimed_chunks_.size() < options_.max_rebalance_job_count) {
+  while (!queue_.empty() && claimed_chunks_.size() < options_.max_rebalance_job_count &&
+         refused_move_count_ < kMaxRefusedMovesPerSample) {
     const std::optional<Chunk> chunk = state_.find_chunk(queue_.front());
     queue_.pop_front();
     if (!chunk || claimed_chunks_.contains(chunk->id)) {
@@ -141,7 +147,7 @@ std::optional<proto::RepairJob> RebalancePlanner::plan_move(const Chunk& chunk) 
     if (const auto source_index = choose_source(chunk, destination_id)) {
       apply_move(recent_moves_.emplace_back(chunk.placement[*source_index], destination_id,
                                             get_fragment_size(chunk) * shard_count_,
-                                            get_time() + options_.space_report_delay));
+                                            get_time() + report_delay_));
       return make_move_job(state_, chunk, *source_index, destination_id);
     }
   }
@@ -149,8 +155,7 @@ std::optional<proto::RepairJob> RebalancePlanner::plan_move(const Chunk& chunk) 
 }
 
 // Returns the fragment on the fullest node, among those whose move is allowed and useful.
-std::optional<uint32_t> RebalancePlanner::choose_source(const Chunk& chunk,
-                                                        NodeId destination_id) const {
+std::optional<uint32_t> RebalancePlanner::choose_source(const Chunk& chunk, NodeId destination_id) {
   const Node& destination = nodes_.at(destination_id);
   const int64_t fragment_size = get_fragment_size(chunk);
   // Writes prefer an emptier node unless it is slow, and while cleaning runs they soon fill it.
@@ -189,6 +194,7 @@ std::optional<uint32_t> RebalancePlanner::choose_source(const Chunk& chunk,
       max_surplus = nodes_.at(source).surplus_bytes;
     }
   }
+  refused_move_count_ += source_index ? 0 : 1;
   return source_index;
 }
 

@@ -50,13 +50,15 @@ class RebalancePlanner {
   void load_nodes(const HashMap<NodeId, StorageNode>& nodes, bool is_cleaning);
   void apply_move(const Move& move);
   std::optional<proto::RepairJob> plan_move(const Chunk& chunk);
-  std::optional<uint32_t> choose_source(const Chunk& chunk, NodeId destination_id) const;
+  std::optional<uint32_t> choose_source(const Chunk& chunk, NodeId destination_id);
 
   const ShardState& state_;
   const FailureDomainMap& domains_;
   const JobOptions& options_;
   size_t shard_count_ = 1;
-  bool is_requested_ = false;  // By an operator.
+  size_t refused_move_count_ = 0;  // By the rules for hosts and racks, since the last sample.
+  Duration report_delay_{};        // Until the view shows a move.
+  bool is_requested_ = false;      // By an operator.
   bool was_cleaning_ = false;
   bool is_balanced_ = false;  // In the last sample, which no recent move has affected.
   HashMap<NodeId, Node> nodes_;

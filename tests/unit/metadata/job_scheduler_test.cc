@@ -506,6 +506,67 @@ TEST_F(OutageTest, CompactsOnlyChunksThatFreeSpaceOnTheRemainingNodes) {
   EXPECT_TRUE(poll_job().value().has_compaction());
 }
 
+// Hosts 1 to 100 are in 10 racks, and full of live data and garbage.
+class UnevenSpaceTest : public JobSchedulerTest {
+ protected:
+  UnevenSpaceTest() {
+    for (uint32_t host = 1; host <= 100; ++host) {
+      add_host(host, (host - 1) % 10);
+    }
+    set_free_percent(kCriticalPercent);
+    options.max_rebalance_job_count = 0;
+    live_bytes = 50 * 100 * kGiB;
+  }
+
+  void add_host(uint32_t host, uint32_t rack) {
+    proto::StorageNodeInfo& info = nodes[get_node(host)].info;
+    info.set_is_up(true);
+    info.set_name(std::to_string(host));
+    info.set_rack(std::to_string(rack));
+    info.mutable_space()->set_capacity_bytes(110 * kGiB);
+    info.mutable_space()->set_used_bytes(0);
+    info.mutable_space()->set_user_available_bytes(100 * kGiB);
+  }
+};
+
+TEST_F(UnevenSpaceTest, CleaningContinuesBesideAnEmptyRackThatHasOverAThirdOfTheHosts) {
+  for (uint32_t host = 101; host <= 160; ++host) {
+    add_host(host, 10);
+  }
+  add_run(1, 7000);
+  EXPECT_TRUE(poll_job().value().has_compaction());
+}
+
+TEST_F(UnevenSpaceTest, CleaningContinuesBesideAFewEmptyHostsInEachRack) {
+  for (uint32_t host = 101; host <= 120; ++host) {
+    add_host(host, host % 10);
+  }
+  add_run(1, 7000);
+  EXPECT_TRUE(poll_job().value().has_compaction());
+}
+
+TEST_F(UnevenSpaceTest, CleaningStopsBesideManyEmptyHostsInEachRack) {
+  for (uint32_t host = 101; host <= 160; ++host) {
+    add_host(host, host % 10);
+  }
+  add_run(1, 7000);
+  EXPECT_FALSE(poll_job());
+}
+
+TEST_F(UnevenSpaceTest, CleaningPrefersTheChunksOfTheScarceRacks) {
+  for (const uint32_t host : {1, 2, 3, 101}) {
+    add_host(host, 10);
+  }
+  add_run(1, 7000);
+  const proto::RelocationPolicy policy = poll_job().value().compaction().relocation();
+  EXPECT_EQ(policy.surplus_nodes_size(), 4);
+
+  const Chunk chunk = *get_map().ranges.get(0).chunks.begin();
+  Chunk scarce_chunk = chunk;
+  std::ranges::replace(scarce_chunk.placement, get_node(1), get_node(12));
+  EXPECT_GT(compute_victim_score(scarce_chunk, policy), compute_victim_score(chunk, policy));
+}
+
 class RebalanceTest : public JobSchedulerTest {
  protected:
   // Host 12 is empty, and host 3 is the fullest. Hosts 1 to 3 form rack 0, and so on.

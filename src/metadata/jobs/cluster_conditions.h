@@ -38,6 +38,7 @@ class ClusterConditions {
   // A node that is newer than the last sample counts as healthy.
   Node get_node(NodeId node) const;
 
+  size_t get_node_count() const { return nodes_.size(); }
   const FailureDomainMap& get_domains() const { return domains_; }
 
   // The hosts with a healthy node that has space for `space_class`. From SPACE_CLASS_USER on, the

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "protocol/cluster_client.h"
 #include "protocol/geometry.h"
 #include "runtime/clock.h"
 
@@ -63,6 +64,11 @@ struct JobOptions {
   size_t max_rebalance_job_count = 16;
   // From the start of a move until the cluster view shows the space of both nodes.
   Duration space_report_delay = 4s;
+
+  // In a large cluster, a node's space also waits for its turn in the view.
+  Duration get_space_report_delay(size_t node_count) const {
+    return space_report_delay + 1s * (node_count / kSpaceUpdatesPerSecond);
+  }
 };
 
 }  // namespace caldera

@@ -28,8 +28,7 @@ void RebalancePlanner::record_sample(const HashMap<NodeId, StorageNode>& nodes, 
                                      bool is_cleaning, bool have_nodes_changed) {
   shard_count_ = std::max<size_t>(shard_count, 1);
   refused_move_count_ = 0;
-  // In a large cluster, a node's space also waits for its turn in the view.
-  report_delay_ = options_.space_report_delay + 1s * (nodes.size() / kSpaceUpdatesPerSecond);
+  report_delay_ = options_.get_space_report_delay(nodes.size());
   if (std::exchange(was_cleaning_, is_cleaning) == is_cleaning && !have_nodes_changed &&
       is_balanced_) {
     return;

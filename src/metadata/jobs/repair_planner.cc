@@ -15,6 +15,17 @@ constexpr int kRetryDelayFactor = 5;
 constexpr Duration kBudgetBurstTime = 1s;
 constexpr double kMinBudgetShare = 1.0 / 1024;
 
+// Beside writes, repair may use up the available space in no less than this many lags of the view.
+constexpr int kSpaceBudgetLagCount = 4;
+
+// Returns when `cost` will have been paid for, if earlier costs are at `budget_time`. Urgent jobs
+// do not wait for a budget, so their costs overlap instead of accumulating.
+Instant add_cost(Instant budget_time, std::chrono::duration<double> cost) {
+  const Instant now = get_time();
+  const Instant start_time = std::clamp(budget_time, now - kBudgetBurstTime, now);
+  return std::max(budget_time, start_time + std::chrono::ceil<Duration>(cost));
+}
+
 }  // namespace
 
 void RepairPlanner::advance_sweep() {
@@ -48,12 +59,17 @@ std::optional<proto::RepairJob> RepairPlanner::claim_job(bool has_writes) {
   }
   const bool is_throttled = get_time() < budget_time_ || (has_writes && !claimed_chunks_.empty() &&
                                                           is_critical(cluster_.get_space()));
-  while (!queue_.empty() && (!is_throttled || queue_.begin()->first < kFragmentCount - 1)) {
+  const bool lacks_space = has_writes && get_time() < space_budget_time_;
+  uint32_t max_fragment_count = is_throttled ? kFragmentCount - 2 : kFragmentCount;
+  if (lacks_space && !claimed_chunks_.empty()) {
+    max_fragment_count = kDataFragmentCount;
+  }
+  while (!queue_.empty() && queue_.begin()->first <= max_fragment_count) {
     const ObjectId id = queue_.extract(queue_.begin()).value().second;
     const std::optional<Chunk> chunk = state_.find_chunk(id);
-    const Diagnosis diagnosis = chunk ? diagnose_chunk(*chunk) : Diagnosis();
+    const Diagnosis diagnosis = chunk ? diagnose_chunk(*chunk, lacks_space) : Diagnosis();
     if (diagnosis.targets != 0 && !retry_times_.contains(id) && claimed_chunks_.insert(id).second) {
-      charge_budget(*chunk, diagnosis.targets);
+      charge_budget(*chunk, diagnosis);
       proto::RepairJob job;
       job.set_map(state_.references.find_owner(id)->map.value);
       *job.mutable_chunk() = to_proto(*chunk);
@@ -86,20 +102,23 @@ void RepairPlanner::release_job(const proto::RepairJob& job, bool has_failed) {
 }
 
 // A shard's share is its share of the stored data, so all shards finish at about the same time.
-void RepairPlanner::charge_budget(const Chunk& chunk, FragmentMask targets) {
+void RepairPlanner::charge_budget(const Chunk& chunk, const Diagnosis& diagnosis) {
   const double share =
       std::clamp(static_cast<double>(to_raw_bytes(stored_block_count_ * kBlockSize)) /
                      static_cast<double>(std::max<uint64_t>(cluster_.get_used_bytes(), 1)),
                  kMinBudgetShare, 1.0);
-  const uint64_t byte_count =
-      uint64_t{get_row_count(chunk.block_count)} * kRowSize * count_fragments(targets);
-  const std::chrono::duration<double> cost(
-      static_cast<double>(byte_count) /
-      (share * static_cast<double>(options_.cluster_repair_bytes_per_second)));
-  // Urgent jobs do not wait for the budget, so their costs overlap instead of accumulating.
-  const Instant now = get_time();
-  const Instant start_time = std::clamp(budget_time_, now - kBudgetBurstTime, now);
-  budget_time_ = std::max(budget_time_, start_time + std::chrono::ceil<Duration>(cost));
+  const double byte_count = static_cast<double>(get_row_count(chunk.block_count)) * kRowSize *
+                            count_fragments(diagnosis.targets) / share;
+  budget_time_ =
+      add_cost(budget_time_,
+               1s * byte_count / static_cast<double>(options_.cluster_repair_bytes_per_second));
+  if (diagnosis.space_class == proto::SPACE_CLASS_MOVE) {
+    const auto available_bytes = static_cast<double>(cluster_.get_space().available_bytes);
+    space_budget_time_ =
+        add_cost(space_budget_time_,
+                 kSpaceBudgetLagCount * options_.get_space_report_delay(cluster_.get_node_count()) *
+                     (byte_count / std::max(available_bytes, byte_count)));
+  }
 }
 
 HashSet<NodeId> RepairPlanner::find_unhealthy_nodes() const {
@@ -137,7 +156,7 @@ void RepairPlanner::enqueue_chunks(const std::vector<Chunk>& chunks) {
   }
 }
 
-RepairPlanner::Diagnosis RepairPlanner::diagnose_chunk(const Chunk& chunk) const {
+RepairPlanner::Diagnosis RepairPlanner::diagnose_chunk(const Chunk& chunk, bool lacks_space) const {
   FragmentMask lost = chunk.missing_fragments;
   FragmentMask draining = 0;
   FragmentMask down = 0;
@@ -164,7 +183,8 @@ RepairPlanner::Diagnosis RepairPlanner::diagnose_chunk(const Chunk& chunk) const
   const bool is_repairable =
       targets != 0 && (count_fragments(down) <= kParityFragmentCount ||
                        state_.sources.get_records().contains({state_.shard, chunk.id}));
-  Diagnosis diagnosis = is_repairable ? limit_to_space(chunk, unavailable, targets) : Diagnosis();
+  Diagnosis diagnosis =
+      is_repairable ? limit_to_space(chunk, unavailable, targets, lacks_space) : Diagnosis();
   // A chunk with lost rows goes last, because its repair is likely to fail again.
   diagnosis.available_fragment_count =
       chunk.has_lost_rows ? kFragmentCount : kFragmentCount - unavailable_count;
@@ -173,15 +193,17 @@ RepairPlanner::Diagnosis RepairPlanner::diagnose_chunk(const Chunk& chunk) const
 
 // Takes the first rule that has a target and a host with space for it.
 RepairPlanner::Diagnosis RepairPlanner::limit_to_space(const Chunk& chunk, FragmentMask unavailable,
-                                                       FragmentMask targets) const {
+                                                       FragmentMask targets,
+                                                       bool lacks_space) const {
   FragmentMask displaced = 0;  // The other targets only take the space that they had before.
   for (const uint32_t index : list_fragments(targets)) {
     displaced |= cluster_.get_node(chunk.placement[index]).is_absent ? to_fragment_mask(index) : 0;
   }
   const FragmentMask critical =
       count_fragments(unavailable) >= kParityFragmentCount ? targets & unavailable : 0;
+  const FragmentMask affordable = lacks_space && critical != 0 ? std::bit_floor(critical) : targets;
   const std::initializer_list<std::pair<FragmentMask, proto::SpaceClass>> rules = {
-      {cluster_.can_hold_all_data() && displaced != 0 ? targets : 0, proto::SPACE_CLASS_MOVE},
+      {cluster_.can_hold_all_data() && displaced != 0 ? affordable : 0, proto::SPACE_CLASS_MOVE},
       {targets & ~displaced, proto::SPACE_CLASS_REPAIR},
       {std::bit_floor(critical), proto::SPACE_CLASS_REPAIR}};
   for (const auto& [fragments, space_class] : rules) {

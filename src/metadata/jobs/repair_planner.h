@@ -25,7 +25,9 @@ class RepairPlanner {
 
   // The job's chunk stays claimed until release_job(). If `has_writes` and space is critical,
   // chunks that lack at most one fragment are repaired one at a time. Such chunks also wait for the
-  // shard's share of `cluster_repair_bytes_per_second`.
+  // shard's share of `cluster_repair_bytes_per_second`. Beside writes, the fragments of absent
+  // nodes also take only a share of the available space each second. Beyond that share, one job
+  // runs at a time, except for ninth fragments.
   std::optional<proto::RepairJob> claim_job(bool has_writes);
   void release_job(const proto::RepairJob& job, bool has_failed);
 
@@ -39,11 +41,11 @@ class RepairPlanner {
   // Returns the referenced nodes whose fragments may be due for repair.
   HashSet<NodeId> find_unhealthy_nodes() const;
   void enqueue_chunks(const std::vector<Chunk>& chunks);
-  void charge_budget(const Chunk& chunk, FragmentMask targets);
+  void charge_budget(const Chunk& chunk, const Diagnosis& diagnosis);
   Duration get_repair_delay(const ClusterConditions::Node& node, uint32_t unavailable_count) const;
-  Diagnosis diagnose_chunk(const Chunk& chunk) const;
-  Diagnosis limit_to_space(const Chunk& chunk, FragmentMask unavailable,
-                           FragmentMask targets) const;
+  Diagnosis diagnose_chunk(const Chunk& chunk, bool lacks_space = false) const;
+  Diagnosis limit_to_space(const Chunk& chunk, FragmentMask unavailable, FragmentMask targets,
+                           bool lacks_space) const;
   FragmentMask limit_to_spare_hosts(const Chunk& chunk, FragmentMask unavailable,
                                     FragmentMask targets, proto::SpaceClass space_class) const;
 
@@ -55,10 +57,11 @@ class RepairPlanner {
   std::set<std::pair<uint32_t, ObjectId>> queue_;  // By the number of available fragments.
   HashSet<ObjectId> claimed_chunks_;
   HashMap<ObjectId, Instant> retry_times_;
-  uint64_t swept_block_count_ = 0;        // Of the sweep in progress.
-  uint64_t stored_block_count_ = 0;       // Of the last complete sweep.
-  Instant budget_time_ = Instant::min();  // When the claimed jobs will have been paid for.
-  Instant resume_time_ = Instant::min();  // Limits the rate of failing jobs.
+  uint64_t swept_block_count_ = 0;              // Of the sweep in progress.
+  uint64_t stored_block_count_ = 0;             // Of the last complete sweep.
+  Instant budget_time_ = Instant::min();        // When the claimed jobs will have been paid for.
+  Instant space_budget_time_ = Instant::min();  // The same for their share of the space.
+  Instant resume_time_ = Instant::min();        // Limits the rate of failing jobs.
 };
 
 }  // namespace caldera

@@ -462,6 +462,23 @@ TEST_F(OutageTest, RebuildsEverythingOutsideTheReservesIfTheDataFits) {
   EXPECT_EQ(job.space_class(), proto::SPACE_CLASS_MOVE);
 }
 
+TEST_F(OutageTest, BesideWritesOnlyNinthFragmentsExceedAShareOfTheSpace) {
+  set_free_percent(4, kMiB);  // One job takes the shard's share for over 10 s.
+  for (int count = 0; count < 5; ++count) {
+    add_run(1);
+  }
+  get_info(1).set_is_up(false);
+  get_info(2).set_is_up(false);
+  EXPECT_EQ(poll_job().value().repair().fragments(), 0b11);
+  EXPECT_FALSE(poll_job());
+
+  get_info(3).set_is_up(false);
+  EXPECT_EQ(poll_job(options.repair_sweep_interval).value().repair().fragments(), 0b100);
+  EXPECT_EQ(poll_job().value().repair().fragments(), 0b100);
+  options.idle_delay = 0s;
+  EXPECT_EQ(poll_job().value().repair().fragments(), 0b111);
+}
+
 TEST_F(OutageTest, RebuildsOnlyANinthFragmentIfTheDataDoesNotFit) {
   add_run(1);
   stop_hosts(2, false);

@@ -550,7 +550,7 @@ TEST_F(UnevenSpaceTest, CleaningContinuesBesideAnEmptyRackThatHasOverAThirdOfThe
   for (uint32_t host = 101; host <= 160; ++host) {
     add_host(host, 10);
   }
-  add_run(1, 7000);
+  add_run(1, 4000);
   EXPECT_TRUE(poll_job().value().has_compaction());
 }
 
@@ -558,7 +558,7 @@ TEST_F(UnevenSpaceTest, CleaningContinuesBesideAFewEmptyHostsInEachRack) {
   for (uint32_t host = 101; host <= 120; ++host) {
     add_host(host, host % 10);
   }
-  add_run(1, 7000);
+  add_run(1, 4000);
   EXPECT_TRUE(poll_job().value().has_compaction());
 }
 
@@ -566,7 +566,7 @@ TEST_F(UnevenSpaceTest, CleaningStopsBesideManyEmptyHostsInEachRack) {
   for (uint32_t host = 101; host <= 160; ++host) {
     add_host(host, host % 10);
   }
-  add_run(1, 7000);
+  add_run(1, 4000);
   EXPECT_FALSE(poll_job());
 }
 
@@ -574,7 +574,7 @@ TEST_F(UnevenSpaceTest, CleaningPrefersTheChunksOfTheScarceRacks) {
   for (const uint32_t host : {1, 2, 3, 101}) {
     add_host(host, 10);
   }
-  add_run(1, 7000);
+  add_run(1, 4000);
   const proto::RelocationPolicy policy = poll_job().value().compaction().relocation();
   EXPECT_EQ(policy.surplus_nodes_size(), 4);
 

@@ -14,7 +14,7 @@ namespace {
 constexpr size_t kChunksPerSample = 4096;
 constexpr size_t kDestinationsPerChunk = 16;
 // A large rack or disk stays below the average for good, and no chunk can move to it.
-constexpr size_t kMaxRefusedMovesPerSample = 1024;
+constexpr size_t kMaxRefusedMovesPerSample = 256;
 
 const Counter kRebalanceJobs("rebalance_jobs");
 

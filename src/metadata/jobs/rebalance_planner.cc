@@ -46,7 +46,7 @@ void RebalancePlanner::record_sample(const HashMap<NodeId, StorageNode>& nodes, 
   }
   std::ranges::sort(emptier_participants_);
   const bool is_on_target =
-      std::ranges::none_of(nodes_, [](const auto& entry) { return entry.second.is_off_target(); });
+      std::ranges::none_of(nodes_, [&](const auto& entry) { return causes_moves(entry.second); });
   is_balanced_ = is_on_target && recent_moves_.empty();
   if (is_on_target) {
     queue_.clear();
@@ -97,6 +97,11 @@ void RebalancePlanner::load_nodes(const HashMap<NodeId, StorageNode>& nodes, boo
                   .balanced_free_bytes = free_bytes + surplus_bytes,
                   .is_provisional = node.info.is_provisional() || retains_sources};
   }
+}
+
+// Writes prefer an emptier node unless it is slow, and while cleaning runs they soon fill it.
+bool RebalancePlanner::causes_moves(const Node& node) const {
+  return node.is_off_target() && (node.surplus_bytes > 0 || is_requested_ || !was_cleaning_);
 }
 
 // A move may already be in the view, so it never takes an estimate across the average: that would
@@ -157,8 +162,6 @@ std::optional<proto::RepairJob> RebalancePlanner::plan_move(const Chunk& chunk) 
 std::optional<uint32_t> RebalancePlanner::choose_source(const Chunk& chunk, NodeId destination_id) {
   const Node& destination = nodes_.at(destination_id);
   const int64_t fragment_size = get_fragment_size(chunk);
-  // Writes prefer an emptier node unless it is slow, and while cleaning runs they soon fill it.
-  const bool attracts_moves = destination.is_off_target() && (is_requested_ || !was_cleaning_);
   const auto reduces_imbalance = [&](NodeId id) {
     const auto position = nodes_.find(id);
     if (position == nodes_.end()) {
@@ -168,7 +171,7 @@ std::optional<uint32_t> RebalancePlanner::choose_source(const Chunk& chunk, Node
     const Node& source = position->second;
     return source.surplus_bytes > 0 && destination.surplus_bytes < 0 &&
            source.surplus_bytes - destination.surplus_bytes > fragment_size &&
-           (source.is_off_target() || attracts_moves) &&
+           (causes_moves(source) || causes_moves(destination)) &&
            (is_requested_ ||
             destination.get_free_bytes() - source.get_free_bytes() > fragment_size);
   };

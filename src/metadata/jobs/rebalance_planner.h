@@ -48,6 +48,7 @@ class RebalancePlanner {
   };
 
   void load_nodes(const HashMap<NodeId, StorageNode>& nodes, bool is_cleaning);
+  bool causes_moves(const Node& node) const;
   void apply_move(const Move& move);
   std::optional<proto::RepairJob> plan_move(const Chunk& chunk);
   std::optional<uint32_t> choose_source(const Chunk& chunk, NodeId destination_id);

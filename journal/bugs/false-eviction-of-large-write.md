@@ -14,3 +14,4 @@ request (`TheFirstRecordOfARequestProvesThatNoneWasDropped`), but the reproducti
 **Untried fix.** The relay could refresh its base version while it runs, and not only when it connects.
 
 **Test.** `known_issues/test_unapplied_resent_write.py`.
+It passed from release 0.4.0 on, while its other connections used the guest's relay and process. With a second relay it gets `EIO` again, so the bug is open.

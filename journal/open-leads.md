@@ -18,9 +18,10 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 
 ## Availability
 
-- With 7,649 nodes on 155 one-core machines, the return of the cluster group's leadership to a restarted node was twice followed by another election 2.7 s later.
-  That node used 0.7 to 0.9 of its core for 15 s after its restart. Overload is the suspected cause, and no smaller run has reproduced it.
-- In the same run, about 900 sessions of workers were closed as silent, which cancelled their jobs. The cause was not analyzed.
+- With 7,649 nodes on 155 machines, about 900 sessions of workers were closed as silent, which cancels their jobs. The logs were not kept, and an attempt to reproduce it failed.
+  A simulation with 1,152 storage nodes, 60 shards and 8 workers closed no session when two leaders and a rack lost power, nor with the workers' packets delayed by 1.2 and 2 s.
+  Two real workers without jobs kept their sessions through over 30 elections beside [7,200 stub nodes](bugs/busy-leader-counts-as-slow.md). The remaining suspects are overloaded
+  machines of the workers, and the [unused sessions](cluster-failover.md#204-sessions-of-workers-were-closed-after-add-shards) that a repeated `OpenSession` leaves.
 - A forced attach between the two requests of `volume unmap`, or of the OpenStack driver's detach, can make it revoke the new attachment's client of the same number.
 - A dead guest's `ACQUIRE` in transit can take a free lock before its `RELEASE`, and fence a second, live destination.
 - A resent `RELEASE` of a fenced guest, or that of a reader which has closed earlier, can cancel a handover's reservation for its client.

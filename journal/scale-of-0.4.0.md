@@ -92,4 +92,4 @@ On 100 machines, where the rack had 2 storage nodes, the longest write took 1.8 
 ## 7,649 nodes
 
 Only 16 of the 128 gateways had volumes, and a process could open 20,000 files. Two leaders of the cluster group lost power in turn. Each return of
-leadership to the restarted node caused another election 3 s later. Workers lost about 900 sessions. [open-leads.md](open-leads.md) has both.
+leadership to the restarted node caused [another election](bugs/busy-leader-counts-as-slow.md) 3 s later. Workers lost about 900 sessions, which is an [open lead](open-leads.md).

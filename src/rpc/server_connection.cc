@@ -133,7 +133,9 @@ Task<Status> ServerConnection::read_requests() {
 
 void ServerConnection::handle_first_header() {
   responder_context_->caller_role = stream_->get_peer_identity().role;
-  if (is_bulk_lane(reader_.get_header().lane)) {
+  // One loop iteration with the requests of thousands of control clients would delay commits, and
+  // outlast an election timeout.
+  if (const Lane lane = reader_.get_header().lane; is_bulk_lane(lane) || lane == Lane::kControl) {
     stream_->enable_background_priority();
     timeout_timer_.set_background(true);  // Input that arrived during a pause is read first.
   }

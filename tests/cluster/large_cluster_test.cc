@@ -239,7 +239,17 @@ TEST_F(LargeClusterTest, StoredCopysetsSurviveRestartsAndLoseOnlyADrainedNode) {
   for (size_t index = 0; index < initial.size(); ++index) {
     changed_count += adapted[index] == initial[index] ? 0 : 1;
   }
-  EXPECT_EQ(changed_count, kCopysetsPerNode);
+  // Some identifiers, which follow the order of the registrations, need one balancing replacement.
+  EXPECT_NEAR(changed_count, kCopysetsPerNode, 1);
+  std::vector<CopysetMember> members;
+  std::map<std::string, uint32_t> rack_indexes;
+  for (const auto& [id, node] : cluster->make_context().cluster.get_storage_nodes()) {
+    if (const proto::StorageNodeInfo& info = node.info; info.name() != "storage-5") {
+      const uint32_t rack = rack_indexes.emplace(info.rack(), rack_indexes.size()).first->second;
+      members.push_back({{id, rack, get_host_domain(id, info)}, info.space().capacity_bytes()});
+    }
+  }
+  EXPECT_TRUE(adapted == adapt_copysets(initial, members));
   EXPECT_TRUE(write_block(client, 0, 'b'));
 }
 

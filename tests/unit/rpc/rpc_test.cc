@@ -210,6 +210,21 @@ TEST_F(RpcTest, OnlyControlConnectionOutlastsAServerPause) {
   EXPECT_TRUE(has_error(user.run(start_control_call()), ErrorCode::kUnavailable));
 }
 
+TEST_F(RpcTest, ForegroundRequestOvertakesWaitingControlRequests) {
+  start_server();
+  ASSERT_TRUE(user.run(start_control_call()));
+  ASSERT_TRUE(call_echo());
+  node.pause();
+  user.execute(
+      [&] { client.notify(node.get_address(), kRecord, make_message(2), {}, Lane::kControl); });
+  simulator.run_for(10ms);
+  send_record(1);
+  simulator.run_for(10ms);
+  node.resume();
+  simulator.run_for(10ms);
+  EXPECT_THAT(started_codes, testing::ElementsAre(1, 2));
+}
+
 TEST_F(RpcTest, ControlConnectionDetectsPartition) {
   start_server();
   ASSERT_TRUE(user.run(start_control_call()));

@@ -169,6 +169,11 @@ class ChunkWriter::Upload {
 
   bool is_foreground() const { return space_class_ == proto::SPACE_CLASS_USER; }
 
+  // Whether the upload is too small for `lateness_`.
+  bool has_few_fragments() const {
+    return std::ranges::count_if(fragments_, &Buffer::empty) >= kFragmentCount / 2;
+  }
+
   double get_cleaning_reserve() const {
     return space_class_ == proto::SPACE_CLASS_RECLAIM ? writer_.cleaning_reserve_ : 0;
   }
@@ -203,10 +208,12 @@ class ChunkWriter::Upload {
     TaskScope put;
     put.spawn(put_fragment(index, status));
     for (Instant start_time = get_time(); !status;) {
-      if (!may_abandon || !lateness_) {
+      const std::optional<Duration> lateness =
+          has_few_fragments() ? writer_.repair_latency_.get_hedge_delay() : lateness_;
+      if (!may_abandon || !lateness) {
         co_await put_finished_.wait();
-      } else if (get_time() < start_time + *lateness_) {
-        co_await put_finished_.wait_until(start_time + *lateness_);
+      } else if (get_time() < start_time + *lateness) {
+        co_await put_finished_.wait_until(start_time + *lateness);
       } else if (should_abandon(index)) {
         nodes_.record_failure(node);
         co_return make_error(ErrorCode::kTimeout, "the put is late");
@@ -249,7 +256,11 @@ class ChunkWriter::Upload {
 
   Task<> put_fragment(uint32_t index, std::optional<Status>& status) {
     const NodeId node = output_.chunk.placement[index];
+    const Instant start_time = get_time();
     const PutResult result = co_await send_put(output_.chunk, index, space_class_);
+    if (result && has_few_fragments()) {
+      writer_.repair_latency_.record_latency(get_time() - start_time);
+    }
     possible_old_copies_ |= result && result->body.may_be_old_copy() ? to_fragment_mask(index) : 0;
     status = result ? Status() : std::unexpected(result.error());
     if (result) {

@@ -60,6 +60,7 @@ class ChunkWriter {
   ClusterClient& cluster_;
   NodeSelector& nodes_;
   HedgeBudget redirect_budget_{0.25, 32};
+  LatencyEstimator repair_latency_{1s};  // Of the puts that have too few siblings to compare with.
   double cleaning_reserve_ = 0;
 };
 

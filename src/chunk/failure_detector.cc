@@ -14,6 +14,7 @@ constexpr Duration kProbeTimeout = 1s;
 // Covers the time until a journal placement uses the recovered node again.
 constexpr Duration kMinProbation = 3s;
 constexpr Duration kMaxProbation = 10s;
+constexpr size_t kNodesPerLateNode = 10;
 
 }  // namespace
 
@@ -55,7 +56,13 @@ bool FailureDetector::is_down(NodeId node) const {
 Task<> FailureDetector::probe_until_recovered(NodeId node) {
   const Instant start_time = get_time();
   const Duration probe_delay = histories_.at(node).probe_delay;
-  co_await sleep_for(probe_delay);
+  // In a congested cluster every node is late at times. Avoiding many would only load the others,
+  // and look like an outage.
+  const size_t late_count = std::ranges::count_if(
+      probed_nodes_, [&](NodeId suspect) { return !is_unresponsive(suspect); });
+  const size_t max_late_count =
+      std::max<size_t>(kParityFragmentCount, cluster_.get_storage_nodes().size() / kNodesPerLateNode);
+  co_await sleep_for(late_count > max_late_count ? kMinProbeDelay : probe_delay);
   while (cluster_.find_storage_node(node) != nullptr && !is_down(node)) {
     if (co_await probe_node(node, kProbeTimeout)) {
       break;

@@ -131,6 +131,24 @@ TEST(ChunkRepairTest, RebuildsInPlaceOrOnAnotherNode) {
   expect_fully_redundant(fixture, repaired.chunk);
 }
 
+TEST(ChunkRepairTest, RedirectsALateFragment) {
+  ObjectIoFixture fixture(20);
+  const Chunk chunk = fixture.write_chunk().value().chunk;
+  FakeStorageNode& slow_node = *std::ranges::find_if(fixture.nodes, [&](const auto& node) {
+    return std::ranges::count(chunk.placement, node.id) == 0;
+  });
+  slow_node.delay = 8s;
+  fixture.get_node_info(chunk.placement[2]).set_state(proto::NODE_STATE_DRAINING);
+  slow_node.capacity_bytes *= 2;
+  fixture.refresh_view();
+
+  const auto repaired =
+      fixture.run(rebuild_fragments(fixture.io, fixture.session, chunk, to_fragment_mask(2)));
+  EXPECT_NE(repaired.value().chunk.placement[2], slow_node.id);
+  EXPECT_EQ(repaired->reservations.size(), 2);
+  expect_fully_redundant(fixture, repaired->chunk);
+}
+
 TEST(ChunkRepairTest, RebuildsElevenDamagedFragmentsOnElevenHosts) {
   ObjectIoFixture fixture(4 * kDataFragmentCount, {.node_count = kFragmentCount});
   Chunk chunk = fixture.write_chunk().value().chunk;

@@ -221,6 +221,20 @@ Duration measure_suspicion(FakeCluster& cluster, NodeId node) {
   return cluster.simulator.get_time() - start_time;
 }
 
+TEST(NodeSelectorTest, AvoidsFewNodesWhenAllAreLateAtTimes) {
+  FakeCluster cluster({.node_count = 40});
+  cluster.nodes.back().process.lose_power();
+  for (int round = 0; round < 20; ++round) {
+    for (const FakeStorageNode& node : cluster.nodes) {
+      record_failure(cluster, node.id);
+    }
+    cluster.simulator.run_for(100ms);
+  }
+  const auto is_suspect = [&](const auto& node) { return cluster.io.nodes.is_suspect(node.id); };
+  EXPECT_LE(std::ranges::count_if(cluster.nodes, is_suspect), 5);
+  EXPECT_TRUE(is_suspect(cluster.nodes.back()));
+}
+
 TEST(NodeSelectorTest, SuspicionBacksOffWhileANodeFlaps) {
   FakeCluster cluster;
   const NodeId node = cluster.nodes[0].id;

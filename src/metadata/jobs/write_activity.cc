@@ -123,9 +123,11 @@ void WriteActivity::record_cleaning_duration(Duration duration) {
 }
 
 double WriteActivity::get_write_reserve() const {
-  return compute_write_reserve(mean_blocks_per_second_ / get_capacity_block_count(),
-                               share_duration_ + mean_cleaning_duration_,
-                               cluster_.get_live_fraction());
+  const double write_rate = mean_blocks_per_second_ / get_capacity_block_count();
+  // Writes would wait for their shares, so those get their space however full the cluster is.
+  return std::max(compute_write_reserve(write_rate, share_duration_, /*live_fraction=*/0),
+                  compute_write_reserve(write_rate, share_duration_ + mean_cleaning_duration_,
+                                        cluster_.get_live_fraction()));
 }
 
 double WriteActivity::get_journal_reserve() const {

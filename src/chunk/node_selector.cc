@@ -167,6 +167,7 @@ ClusterSpace NodeSelector::get_space() const {
   table_.update(cluster_, failures_.get_probed_nodes());
   ClusterSpace space = table_.get_space();
   space.gateway_count = cluster_.get_gateway_count();
+  space.write_fraction = cluster_.get_write_fraction();
   space.share_duration = compute_share_duration(space.gateway_count, table_.get_nodes().size());
   return space;
 }

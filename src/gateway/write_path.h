@@ -30,6 +30,8 @@ class WritePath {
 
   bool is_out_of_space() const { return destager_.is_out_of_space(); }
 
+  uint64_t get_sent_block_count() { return throttle_.get_share().get_total_block_count(); }
+
   // Finished writes, the most recent first, whose memory the VolumeWriters reuse.
   std::list<BlockWrite>& get_free_writes() { return free_writes_; }
 

@@ -77,9 +77,18 @@ Task<Error> ClusterClient::wait_for_rejection() {
 
 Task<> ClusterClient::send_service_heartbeats(
     proto::ServiceHeartbeatRequest request, Duration interval,
-    std::function<std::vector<NodeId>()> list_unreachable_nodes) {
+    std::function<std::vector<NodeId>()> list_unreachable_nodes,
+    std::function<uint64_t()> count_written_blocks) {
   *request.mutable_version() = get_node_version();
-  while (true) {
+  uint64_t block_count = 0;
+  for (Instant send_time = get_time() - interval;;) {
+    const Duration elapsed = get_time() - std::exchange(send_time, get_time());
+    const uint64_t previous_rate = request.write_rate();
+    if (count_written_blocks) {
+      const uint64_t previous_count = std::exchange(block_count, count_written_blocks());
+      const uint64_t rate = (block_count - previous_count) * 1000 / (elapsed / 1ms + 1);
+      request.set_write_rate(format_version_ >= kFormatVersion5 ? rate : 0);
+    }
     if (list_unreachable_nodes) {
       request.clear_unreachable_nodes();
       for (const NodeId node : list_unreachable_nodes()) {
@@ -88,6 +97,13 @@ Task<> ClusterClient::send_service_heartbeats(
     }
     if (const auto response = co_await cluster_group_.call(methods::kServiceHeartbeat, request)) {
       peer_addresses_ = {response->peer_addresses().begin(), response->peer_addresses().end()};
+      // The previous rate counts too, because gateways that began with this one report later.
+      const uint64_t total_rate = response->total_write_rate();
+      write_fraction_ = total_rate == 0
+                            ? 0
+                            : static_cast<double>(std::min(previous_rate, request.write_rate())) /
+                                  static_cast<double>(std::max(total_rate, request.write_rate()));
+      write_fraction_expiry_ = send_time + 2 * scale_heartbeat_interval(interval);
     } else {
       log_warning("heartbeat rejected", {{"name", request.name()}, {"error", response.error()}});
     }

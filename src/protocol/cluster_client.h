@@ -83,9 +83,16 @@ class ClusterClient {
   }
 
   // Registers a gateway, a worker or a metadata node, and reports it as running until cancelled.
-  // The optional `list_unreachable_nodes` supplies the field `unreachable_nodes` of each heartbeat.
+  // The optional `list_unreachable_nodes` supplies the field `unreachable_nodes` of each heartbeat,
+  // and the growth of `count_written_blocks` the field `write_rate`.
   Task<> send_service_heartbeats(proto::ServiceHeartbeatRequest request, Duration interval,
-                                 std::function<std::vector<NodeId>()> list_unreachable_nodes = {});
+                                 std::function<std::vector<NodeId>()> list_unreachable_nodes = {},
+                                 std::function<uint64_t()> count_written_blocks = {});
+
+  // This gateway's part of the recent writes of all gateways, or 0 if it is unknown.
+  double get_write_fraction() const {
+    return get_cached_time() < write_fraction_expiry_ ? write_fraction_ : 0;
+  }
 
   // From the response to the last heartbeat of a gateway.
   const std::vector<std::string>& get_peer_addresses() const { return peer_addresses_; }
@@ -183,6 +190,8 @@ class ClusterClient {
   Status view_status_;  // Of the last attempt to load a view.
   HashMap<NodeId, StorageNode> storage_nodes_;
   uint32_t gateway_count_ = 0;
+  double write_fraction_ = 0;
+  Instant write_fraction_expiry_ = Instant::min();
   std::string copysets_;
   uint32_t copyset_checksum_ = 0;
   uint64_t live_bytes_ = 0;

@@ -261,8 +261,8 @@ std::optional<double> compute_share_rate(const ClusterSpace& space) {
   const double available_bytes = std::max(space.get_free_fraction(), kMinThrottleFreeFraction) *
                                  static_cast<double>(space.get_total_bytes());
   const std::chrono::duration<double> duration = space.share_duration;
-  return available_bytes / static_cast<double>(to_raw_bytes(kBlockSize)) / duration.count() /
-         (space.gateway_count - kMaxUnlimitedGatewayCount);
+  return available_bytes / static_cast<double>(to_raw_bytes(kBlockSize)) / duration.count() *
+         std::max(1.0 / (space.gateway_count - kMaxUnlimitedGatewayCount), space.write_fraction / 2);
 }
 
 // With little free space, a small surplus already fills a node. The lower bound is above the

@@ -34,6 +34,7 @@ struct ClusterSpace {
   bool is_at_live_limit = false;
   uint32_t gateway_count = 0;  // That may write to this space.
   Duration share_duration{};   // See compute_share_duration().
+  double write_fraction = 0;   // See ClusterClient::get_write_fraction().
 
   // 0 while no space is known.
   uint64_t get_total_bytes() const { return used_bytes + available_bytes; }
@@ -169,7 +170,8 @@ Duration compute_write_delay(const ClusterSpace& space, uint64_t block_count, bo
 // It is 0 for a few gateways, for which compute_write_delay() suffices.
 Duration compute_share_duration(uint32_t gateway_count, size_t storage_node_count);
 
-// Returns the blocks that one gateway may send in a second, if they are limited.
+// Returns the blocks that one gateway may send in a second, if they are limited: an equal share, or
+// half of its `write_fraction` if that is more.
 std::optional<double> compute_share_rate(const ClusterSpace& space);
 
 // --- Rebalancing and reporting ---

@@ -18,6 +18,23 @@ constexpr size_t kQueueDepth = 64;
 
 class ManyGatewaysTest : public FaultFixture {
  protected:
+  void start_with_full_volumes() {
+  start_cluster({.storage_node_count = 20,
+                 .rack_count = 20,
+                 .gateway_count = kGatewayCount,
+                 .disk = {.size = 32 * kMiB}});
+  run_for(3s);  // The first view of a new cluster lacks the gateways that register later.
+  for (uint32_t index = 0; index < kGatewayCount; ++index) {
+    const std::string name = "volume-" + std::to_string(index);
+    ASSERT_TRUE(run(management::create_volumes(cluster->make_context(), {name}, kVolumeSize)));
+    const auto attachments = run(
+        management::attach_volumes(cluster->make_context(), {name},
+                                   {.gateway = get_process(NodeRole::kGateway, index).get_name()}));
+    clients.push_back(&connect(nbd::parse_uri(attachments.value().front().uri).value()));
+    ASSERT_TRUE(is_answered(*clients.back(), nbd::Command::kWrite, 0, kVolumeSize));
+  }
+}
+
   Task<> send_overwrites(nbd::Client& client, Instant end_time) {
     while (get_time() < end_time) {
       const uint64_t offset = random.draw_below(kVolumeSize / kOverwriteSize) * kOverwriteSize;
@@ -47,20 +64,7 @@ class ManyGatewaysTest : public FaultFixture {
 };
 
 TEST_F(ManyGatewaysTest, OverloadDoesNotFillTheDisksWithRejectedAttempts) {
-  start_cluster({.storage_node_count = 20,
-                 .rack_count = 20,
-                 .gateway_count = kGatewayCount,
-                 .disk = {.size = 32 * kMiB}});
-  run_for(3s);  // The first view of a new cluster lacks the gateways that register later.
-  for (uint32_t index = 0; index < kGatewayCount; ++index) {
-    const std::string name = "volume-" + std::to_string(index);
-    ASSERT_TRUE(run(management::create_volumes(cluster->make_context(), {name}, kVolumeSize)));
-    const auto attachments = run(
-        management::attach_volumes(cluster->make_context(), {name},
-                                   {.gateway = get_process(NodeRole::kGateway, index).get_name()}));
-    clients.push_back(&connect(nbd::parse_uri(attachments.value().front().uri).value()));
-    ASSERT_TRUE(is_answered(*clients.back(), nbd::Command::kWrite, 0, kVolumeSize));
-  }
+  ASSERT_NO_FATAL_FAILURE(start_with_full_volumes());
   const uint64_t initial_bytes = read_counters()["journal_resent_bytes"];
 
   run(run_load(20s));
@@ -68,6 +72,18 @@ TEST_F(ManyGatewaysTest, OverloadDoesNotFillTheDisksWithRejectedAttempts) {
   const uint64_t resent_bytes = read_counters()["journal_resent_bytes"] - initial_bytes;
   EXPECT_GT(written_bytes, kGatewayCount * kVolumeSize / 2);
   EXPECT_LT(resent_bytes, written_bytes);
+}
+
+// An equal share is a sixteenth of what the cluster may write.
+TEST_F(ManyGatewaysTest, LoneWriterUsesTheSharesOfIdleGateways) {
+  ASSERT_NO_FATAL_FAILURE(start_with_full_volumes());
+  run_for(10s);
+  const uint64_t writable_bytes = get_status().writable_bytes;
+  clients.resize(1);
+
+  run(run_load(12s));
+
+  EXPECT_GT(written_bytes, writable_bytes / 4);
 }
 
 }  // namespace

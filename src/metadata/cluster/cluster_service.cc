@@ -531,17 +531,21 @@ Task<Result<rpc::Reply<proto::ServiceHeartbeatResponse>>> ClusterService::record
   const std::vector<uint32_t> unreachable_nodes(request.unreachable_nodes().begin(),
                                                 request.unreachable_nodes().end());
   request.clear_unreachable_nodes();
+  const uint64_t write_rate = request.write_rate();
+  request.clear_write_rate();
   CO_ASSIGN_OR_RETURN(MembershipMonitor * monitor, get_monitor());
-  if (!monitor->record_service_heartbeat(request, version, unreachable_nodes)) {
+  if (!monitor->record_service_heartbeat(request, version, unreachable_nodes, write_rate)) {
     CO_RETURN_IF_ERROR(check_registry_capacity(context_.get_state().nodes, request));
     Command command;
     *command.mutable_register_service() = request;
     CO_RETURN_IF_ERROR(co_await propose_command(std::move(command)));
     CO_ASSIGN_OR_RETURN(monitor, get_monitor());
-    monitor->record_service_heartbeat(request, version, unreachable_nodes);
+    monitor->record_service_heartbeat(request, version, unreachable_nodes, write_rate);
   }
-  co_return rpc::Reply<proto::ServiceHeartbeatResponse>{
+  rpc::Reply<proto::ServiceHeartbeatResponse> reply{
       list_gateway_peers(context_.get_state().nodes, *monitor, request)};
+  reply.body.set_total_write_rate(monitor->get_total_write_rate());
+  co_return reply;
 }
 
 Task<Result<proto::Membership>> ClusterService::get_membership(

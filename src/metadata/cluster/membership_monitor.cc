@@ -239,7 +239,7 @@ void MembershipMonitor::update_failure_domains() {
 
 bool MembershipMonitor::record_service_heartbeat(const proto::ServiceHeartbeatRequest& request,
                                                  const proto::NodeVersion& version,
-                                                 std::span<const uint32_t> unreachable_nodes) {
+                                                 std::span<const uint32_t> unreachable_nodes, uint64_t write_rate) {
   const auto position = services_.find(get_service_key(request));
   if (position == services_.end() ||
       position->second.registration.SerializeAsString() != request.SerializeAsString()) {
@@ -247,6 +247,7 @@ bool MembershipMonitor::record_service_heartbeat(const proto::ServiceHeartbeatRe
   }
   record_heartbeat(position->second.liveness);
   position->second.version = version;
+  position->second.write_rate = write_rate;
   position->second.unreachable_nodes.assign(unreachable_nodes.begin(), unreachable_nodes.end());
   std::erase_if(position->second.unreachable_nodes, [&](uint32_t node) {
     return node != kCompleteLinkReportMarker && !nodes_.contains(NodeId(node));
@@ -280,12 +281,17 @@ void MembershipMonitor::advance_time() {
     liveness.advance_time(options_, is_exempt ? Duration::max() : timeout);
   };
   gateway_count_ = 0;
+  uint64_t write_rate = 0;
+  bool have_all_reported = true;
   for (auto& [key, service] : services_) {
     advance_liveness(service.liveness);
     if (key.first == proto::ServiceHeartbeatRequest::ROLE_GATEWAY && service.liveness.is_up()) {
       ++gateway_count_;
+      write_rate += service.write_rate;
+      have_all_reported &= service.liveness.is_confirmed();
     }
   }
+  total_write_rate_ = have_all_reported ? write_rate : 0;
   for (auto& [id, node] : nodes_) {
     advance_liveness(node.liveness);
     node.replacement_time -= std::min(node.replacement_time, options_.liveness_interval);

@@ -42,7 +42,11 @@ class MembershipMonitor {
   bool record_storage_heartbeat(const proto::StorageHeartbeatRequest& request);
   bool record_service_heartbeat(const proto::ServiceHeartbeatRequest& request,
                                 const proto::NodeVersion& version = {},
-                                std::span<const uint32_t> unreachable_nodes = {});
+                                std::span<const uint32_t> unreachable_nodes = {},
+                                uint64_t write_rate = 0);
+
+  // See ServiceHeartbeatResponse. It is from the last advance_time().
+  uint64_t get_total_write_rate() const { return total_write_rate_; }
 
   // Lets one `liveness_interval` pass.
   void advance_time();
@@ -92,6 +96,7 @@ class MembershipMonitor {
     proto::ServiceHeartbeatRequest registration;
     proto::NodeVersion version;
     std::vector<uint32_t> unreachable_nodes;
+    uint64_t write_rate = 0;
   };
 
   // Whether writes remain possible while the flapping nodes are reported down.
@@ -114,6 +119,7 @@ class MembershipMonitor {
   uint64_t synchronized_change_count_ = 0;
   double space_update_credit_ = kSpaceUpdatesPerSecond;
   uint32_t gateway_count_ = 0;  // Those that were up at the last advance_time().
+  uint64_t total_write_rate_ = 0;
   bool is_damping_enabled_ = false;
   bool are_domains_outdated_ = false;
   Duration time_since_first_heartbeat_{};  // The latest one of a node that was presumed up.

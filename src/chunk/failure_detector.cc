@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "chunk/hedging.h"
+#include "protocol/geometry.h"
 #include "protocol/storage_methods.h"
 
 namespace caldera {
@@ -60,8 +61,8 @@ Task<> FailureDetector::probe_until_recovered(NodeId node) {
   // and look like an outage.
   const size_t late_count = std::ranges::count_if(
       probed_nodes_, [&](NodeId suspect) { return !is_unresponsive(suspect); });
-  const size_t max_late_count =
-      std::max<size_t>(kParityFragmentCount, cluster_.get_storage_nodes().size() / kNodesPerLateNode);
+  const size_t max_late_count = std::max<size_t>(
+      kParityFragmentCount, cluster_.get_storage_nodes().size() / kNodesPerLateNode);
   co_await sleep_for(late_count > max_late_count ? kMinProbeDelay : probe_delay);
   while (cluster_.find_storage_node(node) != nullptr && !is_down(node)) {
     if (co_await probe_node(node, kProbeTimeout)) {

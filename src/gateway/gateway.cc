@@ -105,9 +105,9 @@ Task<> Gateway::send_heartbeats(Address nbd_address) {
   request.set_group(is_default_group(options_.group.name) ? "" : options_.group.name);
   request.set_group_address(options_.group.address);
   StorageLinkMonitor links(cluster_, io_.nodes.get_failure_detector());
-  co_await cluster_.send_service_heartbeats(std::move(request), kHeartbeatInterval,
-                                            [&links] { return links.list_unreachable_nodes(); },
-  [this] { return write_path_.get_sent_block_count(); });
+  co_await cluster_.send_service_heartbeats(
+      std::move(request), kHeartbeatInterval, [&links] { return links.list_unreachable_nodes(); },
+      [this] { return write_path_.get_sent_block_count(); });
 }
 
 Task<> Gateway::stop() {

@@ -262,7 +262,8 @@ std::optional<double> compute_share_rate(const ClusterSpace& space) {
                                  static_cast<double>(space.get_total_bytes());
   const std::chrono::duration<double> duration = space.share_duration;
   return available_bytes / static_cast<double>(to_raw_bytes(kBlockSize)) / duration.count() *
-         std::max(1.0 / (space.gateway_count - kMaxUnlimitedGatewayCount), space.write_fraction / 2);
+         std::max(1.0 / (space.gateway_count - kMaxUnlimitedGatewayCount),
+                  space.write_fraction / 2);
 }
 
 // With little free space, a small surplus already fills a node. The lower bound is above the

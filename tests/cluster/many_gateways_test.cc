@@ -19,21 +19,21 @@ constexpr size_t kQueueDepth = 64;
 class ManyGatewaysTest : public FaultFixture {
  protected:
   void start_with_full_volumes() {
-  start_cluster({.storage_node_count = 20,
-                 .rack_count = 20,
-                 .gateway_count = kGatewayCount,
-                 .disk = {.size = 32 * kMiB}});
-  run_for(3s);  // The first view of a new cluster lacks the gateways that register later.
-  for (uint32_t index = 0; index < kGatewayCount; ++index) {
-    const std::string name = "volume-" + std::to_string(index);
-    ASSERT_TRUE(run(management::create_volumes(cluster->make_context(), {name}, kVolumeSize)));
-    const auto attachments = run(
-        management::attach_volumes(cluster->make_context(), {name},
-                                   {.gateway = get_process(NodeRole::kGateway, index).get_name()}));
-    clients.push_back(&connect(nbd::parse_uri(attachments.value().front().uri).value()));
-    ASSERT_TRUE(is_answered(*clients.back(), nbd::Command::kWrite, 0, kVolumeSize));
+    start_cluster({.storage_node_count = 20,
+                   .rack_count = 20,
+                   .gateway_count = kGatewayCount,
+                   .disk = {.size = 32 * kMiB}});
+    run_for(3s);  // The first view of a new cluster lacks the gateways that register later.
+    for (uint32_t index = 0; index < kGatewayCount; ++index) {
+      const std::string name = "volume-" + std::to_string(index);
+      ASSERT_TRUE(run(management::create_volumes(cluster->make_context(), {name}, kVolumeSize)));
+      const auto attachments = run(management::attach_volumes(
+          cluster->make_context(), {name},
+          {.gateway = get_process(NodeRole::kGateway, index).get_name()}));
+      clients.push_back(&connect(nbd::parse_uri(attachments.value().front().uri).value()));
+      ASSERT_TRUE(is_answered(*clients.back(), nbd::Command::kWrite, 0, kVolumeSize));
+    }
   }
-}
 
   Task<> send_overwrites(nbd::Client& client, Instant end_time) {
     while (get_time() < end_time) {

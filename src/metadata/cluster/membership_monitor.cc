@@ -239,7 +239,8 @@ void MembershipMonitor::update_failure_domains() {
 
 bool MembershipMonitor::record_service_heartbeat(const proto::ServiceHeartbeatRequest& request,
                                                  const proto::NodeVersion& version,
-                                                 std::span<const uint32_t> unreachable_nodes, uint64_t write_rate) {
+                                                 std::span<const uint32_t> unreachable_nodes,
+                                                 uint64_t write_rate) {
   const auto position = services_.find(get_service_key(request));
   if (position == services_.end() ||
       position->second.registration.SerializeAsString() != request.SerializeAsString()) {

@@ -21,6 +21,11 @@ constexpr uint64_t kMinOverlapBlockCount = 32;
 // writes of a burst do not start a batch of their own.
 constexpr Duration kMaxGatherDelay = 200us;
 
+// Batches beyond JournalOptions::max_batches_in_flight start at most at this interval, which is
+// 250 MiB/s. So they cover the latency of slow disks, and do not queue on a faster, saturated path.
+constexpr Duration kExtraBatchInterval = 8ms;
+constexpr size_t kMaxBatchCountFactor = 4;
+
 constexpr size_t kMaxAttemptCount = 4;  // That one batch has in flight.
 constexpr Backoff kRetryBackoff{60ms, 250ms};
 // A retry waits until the delay of new writes is below this, so they cannot starve it.
@@ -93,7 +98,9 @@ Instant JournalWriter::get_read_send_deadline(NodeId node) const {
 // See journal/batch-pacing.md.
 uint64_t JournalWriter::get_min_batch_size(Instant now) const {
   if (batch_count_ >= options_.max_batches_in_flight) {
-    return UINT64_MAX;
+    const bool may_exceed = now >= next_extra_batch_time_ &&
+                            batch_count_ < kMaxBatchCountFactor * options_.max_batches_in_flight;
+    return may_exceed ? options_.max_batch_block_count : UINT64_MAX;
   }
   if (now < pacer_.get_next_batch_time() || batch_count_ > 1) {
     return options_.max_batch_block_count;
@@ -117,6 +124,8 @@ void JournalWriter::start_batch() {
     Scheduler::get_current().schedule_after_poll(start_callback_);
   } else if (now < pacer_.get_next_batch_time()) {
     start_timer_.schedule_at(pacer_.get_next_batch_time());
+  } else if (batch_count_ >= options_.max_batches_in_flight && now < next_extra_batch_time_) {
+    start_timer_.schedule_at(next_extra_batch_time_);
   } else if (batch_count_ == 0 && min_batch_size_ > 1) {
     start_timer_.schedule_at(queue_.get_start_time() + kMaxGatherDelay);
   }
@@ -125,6 +134,7 @@ void JournalWriter::start_batch() {
 Task<> JournalWriter::run_batch(Instant start_time) {
   ++batch_count_;
   start_timer_.cancel();
+  next_extra_batch_time_ = start_time + kExtraBatchInterval;
   kQueueStage.add(start_time - queue_.get_start_time());
   JournalBatch batch(queue_.take_groups(options_.max_batch_block_count));
   last_batch_size_ = batch.block_count;

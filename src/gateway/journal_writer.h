@@ -51,6 +51,7 @@ class JournalWriter {
   size_t batch_count_ = 0;       // In flight.
   BatchPacer pacer_;
   uint64_t last_batch_size_ = 1;
+  Instant next_extra_batch_time_;    // For a batch beyond JournalOptions::max_batches_in_flight.
   size_t writing_volume_count_ = 0;  // In the last batch.
   JournalPlacer placer_;
 

@@ -19,12 +19,14 @@ enum class IoPriority {
 
 // Keeps the disk's queue short while there is foreground I/O. Each lower priority then has a small
 // window, and pauses in proportion to the time that its transfers took, so it slows down further
-// when the disk does. See journal/background-io.md.
+// when the disk does. As the pauses vanish, the window grows with that time instead, so that the
+// disk's latency does not limit urgent transfers. See journal/background-io.md and
+// journal/slow-disks.md.
 class IoPacer {
  public:
   IoPacer(uint64_t window_bytes, uint64_t contended_window_bytes)
-      : contended_window_bytes_(contended_window_bytes),
-        contended_cost_factor_(window_bytes / contended_window_bytes),
+      : window_bytes_(window_bytes),
+        contended_window_bytes_(contended_window_bytes),
         queues_{{{Semaphore(window_bytes), 0},
                  {Semaphore(window_bytes), kDestagePauseFactor},
                  {Semaphore(window_bytes), kBackgroundPauseFactor},
@@ -69,8 +71,12 @@ class IoPacer {
     }
     Queue& queue = queues_[std::to_underlying(priority) - 1];
     const Instant arrival_time = get_time();
+    // The window's size at the start of the transfer applies, and not that at its arrival.
+    Semaphore::Permit first_in_queue = co_await queue.admission.acquire();
+    const uint64_t window_bytes = get_window_bytes(priority, get_time() - arrival_time);
     const Semaphore::Permit permit =
-        co_await queue.window.acquire(is_contended() ? contended_cost_factor_ * size : size);
+        co_await queue.window.acquire(size * window_bytes_ / window_bytes);
+    first_in_queue.reset();
     if (const Instant end_time = queue.pause_end_time; get_time() < end_time) {
       const Instant deadline = end_time + std::min(queue.max_pause_extension, get_record_delay());
       while (get_cached_time() < end_time) {
@@ -80,14 +86,11 @@ class IoPacer {
     const Instant start_time = get_time();
     T result = co_await transfer;
     if (is_contended()) {
-      // A backlog of destages means that write buffers are filling up.
-      const double backlog =
-          priority == IoPriority::kDestage
-              ? std::min(1.0 * (start_time - arrival_time) / kDestageDelayHighWatermark, 1.0)
-              : 0;
+      const Duration transfer_time = get_time() - start_time;
+      record_transfer_time(transfer_time);
       const Duration pause =
-          compute_pause((1 - backlog) * queue.pause_factor * get_pause_weight(priority), size,
-                        get_time() - start_time);
+          compute_pause(queue.pause_factor * (1 - get_urgency(priority, start_time - arrival_time)),
+                        size, transfer_time);
       queue.pause_end_time = std::max(queue.pause_end_time, get_cached_time()) + pause;
       queue.max_pause_extension = std::min(kPauseExtensionFactor * pause, kMaxPauseExtension);
     }
@@ -100,6 +103,7 @@ class IoPacer {
     double pause_factor;
     Instant pause_end_time = Instant::min();
     Duration max_pause_extension{};
+    Semaphore admission{1};
   };
 
   static constexpr Duration kContentionPeriod = 100ms;
@@ -108,6 +112,9 @@ class IoPacer {
   static constexpr double kBackgroundPauseFactor = 11;
   static constexpr Duration kDestageDelayHighWatermark = 100ms;
   static constexpr Duration kMaxPause = 20ms;
+  // An urgent priority gets at least one contended window in this time. A saturated disk must have
+  // that bandwidth, or its windows and its latency would raise each other.
+  static constexpr Duration kUrgentWindowPeriod = 8ms;
   // Within these limits a pause lasts until the next resume_transfers().
   static constexpr int kPauseExtensionFactor = 6;
   static constexpr Duration kMaxPauseExtension = 3ms;
@@ -120,6 +127,34 @@ class IoPacer {
     return compute_pause_weight(std::min(disk_free_fraction_, cluster_free_fraction_ - reserve));
   }
 
+  // In [0, 1]. A backlog of destages means that write buffers are filling up.
+  double get_urgency(IoPriority priority, Duration queue_delay) const {
+    if (priority == IoPriority::kLargeWrite) {
+      return 1;
+    }
+    const double backlog = priority == IoPriority::kDestage
+                               ? std::min(1.0 * queue_delay / kDestageDelayHighWatermark, 1.0)
+                               : 0;
+    return 1 - (1 - backlog) * get_pause_weight(priority);
+  }
+
+  uint64_t get_window_bytes(IoPriority priority, Duration queue_delay) const {
+    if (!is_contended()) {
+      return window_bytes_;
+    }
+    const double factor =
+        get_urgency(priority, queue_delay) * mean_transfer_time_ / kUrgentWindowPeriod;
+    return std::clamp(static_cast<uint64_t>(factor * static_cast<double>(contended_window_bytes_)),
+                      contended_window_bytes_, window_bytes_);
+  }
+
+  // The bound keeps one stall from opening the windows.
+  void record_transfer_time(Duration transfer_time) {
+    const Duration sample =
+        std::min(transfer_time, 2 * std::max(mean_transfer_time_, kUrgentWindowPeriod));
+    mean_transfer_time_ += (sample - mean_transfer_time_) / 4;
+  }
+
   // Transfers that share the window also share one pause.
   Duration compute_pause(double factor, uint64_t size, Duration transfer_time) const {
     const double window_share =
@@ -128,8 +163,9 @@ class IoPacer {
         std::min<std::chrono::duration<double>>(transfer_time * factor, kMaxPause) * window_share);
   }
 
+  uint64_t window_bytes_;
   uint64_t contended_window_bytes_;
-  uint64_t contended_cost_factor_;
+  Duration mean_transfer_time_{};
   std::array<Queue, 4> queues_;  // For the priorities after kForeground.
   double disk_free_fraction_ = 1;
   double cluster_free_fraction_ = 1;

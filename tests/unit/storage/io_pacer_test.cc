@@ -9,8 +9,8 @@ constexpr uint64_t kTransferSize = 128 * kKiB;
 constexpr Duration kTransferTime = 1ms;
 constexpr int kTransferCount = 8;
 
-Task<bool> simulate_transfer() {
-  co_await sleep_for(kTransferTime);
+Task<bool> simulate_transfer(Duration transfer_time = kTransferTime) {
+  co_await sleep_for(transfer_time);
   co_return true;
 }
 
@@ -27,6 +27,26 @@ Task<Duration> time_transfers(IoPacer& pacer, IoPriority priority, bool is_conte
   }
   co_await wait_for_all(std::move(transfers));
   co_return get_time() - start_time;
+}
+
+Task<> repeat_transfer(IoPacer& pacer, IoPriority priority, Duration transfer_time,
+                       int& transfer_count) {
+  for (;; ++transfer_count) {
+    pacer.record_foreground_io();
+    co_await pacer.run_transfer(priority, kTransferSize, simulate_transfer(transfer_time));
+  }
+}
+
+// Returns the transfers that finish in `duration`, of 64 concurrent sequences.
+Task<int> count_transfers(IoPacer& pacer, IoPriority priority, Duration transfer_time,
+                          Duration duration) {
+  int transfer_count = 0;
+  TaskScope sequences;
+  for (int index = 0; index < 64; ++index) {
+    sequences.spawn(repeat_transfer(pacer, priority, transfer_time, transfer_count));
+  }
+  co_await sleep_for(duration);
+  co_return transfer_count;
 }
 
 Task<> simulate_appends(IoPacer& pacer, Duration interval, Duration write_time = {}) {
@@ -99,6 +119,25 @@ TEST_F(IoPacerTest, DoesNotPauseOnAnEmptyDiskOfAFullCluster) {
   pacer.record_cluster_free_space(0.01);
   pacer.record_free_space(1);
   EXPECT_EQ(count_transfer_times(IoPriority::kBackground, true), kTransferCount);
+}
+
+TEST_F(IoPacerTest, UrgentTransfersKeepTheirRateOnASlowDisk) {
+  pacer.record_free_space(0.01);
+  for (const IoPriority priority :
+       {IoPriority::kLargeWrite, IoPriority::kDestage, IoPriority::kBackground}) {
+    for (const Duration transfer_time : {8ms, 32ms, 64ms}) {
+      // One transfer in 8 ms, less the part of the window that is smaller than a transfer.
+      const int transfer_count = process.run(count_transfers(pacer, priority, transfer_time, 8s));
+      EXPECT_GT(transfer_count, 700);
+      EXPECT_LT(transfer_count, 1100);
+    }
+  }
+}
+
+TEST_F(IoPacerTest, OtherTransfersSlowDownWithTheDisk) {
+  EXPECT_LT(process.run(count_transfers(pacer, IoPriority::kBackground, 32ms, 8s)), 250);
+  pacer.record_free_space(0.01);
+  EXPECT_LT(process.run(count_transfers(pacer, IoPriority::kRepair, 32ms, 8s)), 250);
 }
 
 TEST_F(IoPacerTest, CleaningOvertakesDestagesOnlyWhenSpaceIsShort) {

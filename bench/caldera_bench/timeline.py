@@ -2,11 +2,13 @@
 
 import contextlib
 import json
+import os
 import threading
 import time
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from pathlib import Path
 
 from .cluster import Cluster
 from .load import Figures
@@ -41,6 +43,8 @@ class Sample:
     usage: Usage
     free_share: float
     dead_share: float
+    device_request_count: int
+    device_request_ms: int
 
 
 @dataclass
@@ -53,22 +57,28 @@ class Timeline:
             self.measurement_times.append(time.monotonic())
 
     def print_rows(self, phases: list[Figures]) -> None:
-        """Prints the write latency and each stage's longest duration in ms, and rates in MB/s."""
+        """Prints the write latency and each stage's longest duration in ms, and rates in MB/s.
+
+        The last column is the mean duration of the block device's reads and writes, in ms.
+        """
         intervals = [(start + interval["start_seconds"], interval["writes"])
                      for start, phase in zip(self.measurement_times, phases)
                      for interval in phase["timeline"]]
-        print_row(["second", "p99", "max", "free%", "dead%", *STAGES.values(), *RATES.values()])
+        print_row(["second", "p99", "max", "free%", "dead%", *STAGES.values(), *RATES.values(),
+                   "device"])
         for first, last in zip(self.samples, self.samples[1:]):
             writes = [item for start, item in intervals if first.time <= start < last.time]
             counters = last.usage.subtract(first.usage).counters
             longest_ms = find_longest_durations(counters)
+            request_count = max(last.device_request_count - first.device_request_count, 1)
             print_row([
                 f"{first.time - self.measurement_times[0]:.0f}",
                 *(f"{max(item[key] for item in writes):.0f}" if writes else "-"
                   for key in ("p99_ms", "max_ms")),
                 f"{100 * last.free_share:.1f}", f"{100 * last.dead_share:.1f}",
                 *(f"{longest_ms.get(stage, 0):.0f}" for stage in STAGES),
-                *(f"{counters[name] / (last.time - first.time) / 1e6:.0f}" for name in RATES)])
+                *(f"{counters[name] / (last.time - first.time) / 1e6:.0f}" for name in RATES),
+                f"{(last.device_request_ms - first.device_request_ms) / request_count:.1f}"])
 
 
 def print_row(cells: list[str]) -> None:
@@ -81,12 +91,23 @@ def find_longest_durations(counters: Counter[str]) -> dict[str, float]:
             for stage, buckets in extract_stages(counters).items()}
 
 
+def read_device_requests(directory: Path) -> tuple[int, int]:
+    """Returns the count and the total ms of the reads and writes of the device of `directory`."""
+    device = directory.stat().st_dev
+    path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+    if not path.exists():
+        return 0, 0
+    fields = [int(value) for value in path.read_text().split()]
+    return fields[0] + fields[4], fields[3] + fields[7]
+
+
 def take_sample(cluster: Cluster) -> Sample:
     status = json.loads(cluster.run("status", "--json"))
     available_bytes = status["writable_bytes"] * 11 / 8
     total_bytes = available_bytes + status["raw_used_bytes"]
     return Sample(time.monotonic(), measure_usage(cluster), available_bytes / total_bytes,
-                  status["dead_bytes"] * 11 / 8 / total_bytes)
+                  status["dead_bytes"] * 11 / 8 / total_bytes,
+                  *read_device_requests(cluster.directory))
 
 
 @contextlib.contextmanager

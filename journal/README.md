@@ -14,6 +14,7 @@ Commit 5e7745e8 combines the first part of the work on 0.4.0, so the commits tha
 - [The volume thread's cache misses](gateway-cache-misses.md)
 - [Two durable rounds for a write](parallel-witnesses.md)
 - [What slow writes wait for](write-stalls.md)
+- [Slow and saturated disks](slow-disks.md)
 - [Time slices](time-slices.md)
 - [Background threads](background-threads.md)
 - [When a batch starts](batch-pacing.md)

@@ -1,1 +1,114 @@
 # Slow and saturated disks
+
+## Problem
+
+With slightly more garbage than the main job's, the write p99 went from 20 ms to seconds without a fault, 70 to 80 s into the load:
+
+```sh
+bench/main-job --rate 50000 --warmup 45 --duration 60 --timeline --breakdown --block-skew 0.6
+bench/main-job --rate 50000 --warmup 45 --duration 60 --timeline --breakdown --no-overlap --transfer-size 256K --block-skew 0.8
+```
+
+These are called "skew 0.6" and "skew 0.8" here. On a tmpfs, the first had a p99 of 32 ms. All 19 disks of the rig are files on
+one virtual disk. Unless stated, figures are from otherwise idle VMs of 32 vCPUs.
+
+## Where the time of a collapsed run goes
+
+These are single runs of commit 8ce6fc97 on one VM. The limits of a write are in [the earlier table](time-of-the-main-job.md#the-limit).
+
+| | Main job | Skew 0.6 | Skew 0.8 | Limit |
+|---|---|---|---|---|
+| Served operations a second | 49,983 | 47,421 | 48,660 | 50,000 |
+| Write p50, p99 and maximum, ms | 10, 20, 91 | 60, 5,503, 5,997 | 16, 7,114, 8,420 | 4.5 and 7.5 |
+| Disk bytes for each written byte | 2.56 | 3.95 | 3.33 | |
+| Storage nodes write, MB/s, in means of 6 s | 396 to 501 | 528 to 1,063 | 482 to 652 | See below |
+| The device's mean request, ms, in those periods | 0.2 to 0.4 | 0.3 to 3.2 | 0.2 to 4.7 | 0.1 |
+| Lowest free share | 3.8% | 0.2% | 1.1% | |
+| **Stages, in ms as p50 / p90 / p99** | | | | |
+| Waiting for a batch | 2.4 / 3.8 / 6.9 | 2.9 / 8.2 / 46 | 2.8 / 7.1 / 40 | |
+| All 11 appends | 3.0 / 4.7 / 8.0 | 5.3 / 34 / 107 | 3.9 / 29 / 101 | 0.7 |
+| One log write of a node | 0.9 / 1.8 / 3.5 | 1.4 / 6.9 / 32 | 1.2 / 4.9 / 28 | |
+| The commit | 3.2 / 6.4 / 8.1 | 4.9 / 27 / 102 | 4.0 / 19 / 87 | 0.5 |
+| A read's confirmation, which needs no disk | 1.4 / 2.6 / 4.0 | 0.7 / 2.3 / 6.7 | 0.8 / 2.2 / 5.6 | |
+| A compaction | 61 / 479 / 1,008 | 185 / 865 / 2,057 | 280 / 1,211 / 2,790 | |
+| **Computing, in cores:** storage, gateway, metadata, worker | 1.8, 1.7, 0.8, 0.1 | 2.1, 1.7, 0.6, 0.4 | 2.0, 1.7, 0.7, 0.4 | |
+| **Sending:** the network stack's share of the gateway's | 42% | 38% | 39% | |
+| **Runnable without a core,** all roles | 1.5 | 1.5 | 1.5 | |
+| **On disk:** each storage node's time in log writes | 44% | 73% | 67% | |
+
+**The last writes were last because they waited for the device.** Each stage that touches it is 10 times slower at its p99, and the
+confirmation is not. The seconds themselves accumulate in the load generator's queue, while less than the offered rate is served.
+
+## Why the device slows down
+
+**It has less bandwidth than was believed.** The earlier limit of 2,900 MB/s is a burst. fio shows the rest without Caldera, with
+direct I/O on one file of 24 GiB:
+
+| Writes | Result |
+|---|---|
+| Sequential, 128 KiB, no flushes, as fast as possible | 1,500 MiB/s for 6 s, then mostly **490 to 560 MiB/s**, with a fast period about every 33 s |
+| The same on a second, busy VM | 1,900 MiB/s for 8 s, then 400 to 460 MiB/s |
+| 630 MB/s to the same 2 GiB | Served, at a p99 of 0.2 ms |
+
+So the host behaves like a write-back cache of about 10 to 15 GB. A flush takes 0.1 ms, and does not empty it. A write to an offset
+that was written seconds ago is nearly free, and other writes are throttled once the cache is full. That is inferred: the host is not visible.
+
+A block trace of skew 0.6 on the second VM has the two kinds. The journal's 260 MB/s go to offsets that were written within 10 s. Chunks
+add 230 MB/s to older offsets, and 440 MB/s at the peak of cleaning. While 2% to 3% is free, the mean contiguous run falls from 2 MB to 460 KB.
+These replays write 250 MB/s to 2 GiB for the journal, and the rate in the table to the other 22 GiB, for 90 s each, one after the other:
+
+| The chunks' pattern | 230 MB/s | 380 MB/s |
+|---|---|---|
+| Sequential, 128 KiB, no flushes | Served; p99 1.1 ms | Served; p99 3.2 ms |
+| Random, 512 KiB, all writes durable | Served; p99 7.4 ms, and a slow period from 24 to 48 s | **Throttled to 444 to 540 MiB/s in total for about half of the time** |
+
+The last cell is the collapse: the same total rate, onset and period of about 30 s. The main job writes about 150 to 250 MB/s of chunks,
+so it is near the first column.
+
+**Which of scattering and flushes costs the bandwidth is not separated.** The attempt to do so, on the second VM, shared the disk with
+compilers, and that host served the last cell in full. Scattering is the likely part. In saturation, random writes there reached 850,
+530, 410, 250 and 190 MiB/s at 512, 128, 64, 32 and 16 KiB, without flushes.
+
+| Other suspect | Evidence |
+|---|---|
+| First writes to sparse extents | The file had been written once, and overwrites were throttled to the same rate as the first pass. |
+| Discards or hole punching | Caldera sends none. |
+| Reads | They slow down only with the writes. Alone, 112,000 a second took 0.06 ms. |
+| The nodes' log cleaning | A consequence: it copied at most 3 MB/s until the free share fell below 0.8%, and then up to 200 MB/s. Skew 0.8 collapsed without it. |
+| Checkpoints | There were 7 to 13 a second. Their bytes were not counted separately. |
+| Inode updates of ext4 | 1,000 to 1,800 writes of 4 KiB a second, also before cleaning starts. A block device has none. |
+
+**Wrong guess:** that the disk had bandwidth left, and only the bytes in flight limited the rate. In the throttled periods, the latency
+is the result of the load.
+
+## Bytes in flight
+
+Those bounds do limit a disk that is slow but not saturated. `SlowDiskTest` gives every request 30 ms, and counts the unanswered bytes at the
+end of an open-loop load, here as simulated milliseconds of that load:
+
+| Load | Both changes | Without further batches | Without the larger window |
+|---|---|---|---|
+| 200 MiB/s to the journal, for 1.5 s | 189 | **629** | 189 |
+| 80 MiB/s through a buffer of 160 MiB, for 9 s | 228 | Not run | **367** |
+
+- **A gateway has up to 16 batches in flight.** Those beyond 4 are full, and start at most every 8 ms. A plain limit of 16 would also
+  queue 32 MiB on a saturated path. The [window of free space](../src/gateway/space_throttle.h) still applies.
+- **An urgent priority of a node gets at least 16 MiB/s:** its window grows with the transfer time above 8 ms. Destages with a backlog,
+  large writes, and cleaning without pauses are urgent. Repair is not.
+
+| Other option | Result |
+|---|---|
+| A window that grows from 2 ms, which is 64 MiB/s | **Worse.** 12 nodes and 2 priorities claim more than the device has, so windows and latency raise each other. Skew 0.6 and 0.8 served 45,121 and 41,112 operations a second, at a p99 of 11 and 23 s, and log writes took up to 2 s. That build also had the further batches and an early form of the new cleaning policy. |
+| A window that follows the queue's delay, or probes for bandwidth | Not built. A node has a twelfth of a shared device's load, so its own window hardly changes the latency that it sees. |
+| Two calls for each witness | Not built. A call carries all waiting commits, so it bounds no rate, as the test shows. It would save about one log write of latency, and reorder the claims that detect rollbacks. |
+| More concurrent destages | Not needed in the test. They are bounded by the buffer above the start pressure. |
+| Separate regions for the journal and for chunks | Not built. With 3% free, each freed extent is reused within about a second, whoever takes it. |
+
+## What stands in the way
+
+**Both loads need more bandwidth for scattered chunks than this device has.** Destaging alone writes 230 MB/s of them, where the replay
+already has a slow period. Cleaning adds about 130 MB/s on average, and the replay is throttled at 380. A write passes the device's queue
+about six times, so a p99 of 25 ms needs a device that is never throttled.
+
+The sequential replay is served, so longer contiguous extents may remove the collapse. That needs fragments of several MiB instead of about
+600 KB, or nodes that place fragments with similar lifetimes together. Neither was tried. Clusters with a device for each node have a twelfth of this load on each.

@@ -6,7 +6,8 @@ bench/main-job --rate 50000 --warmup 20 --duration 40 --breakdown
 
 The job ran at its full size, with its 22 processes on one otherwise idle VM of 32 vCPUs and one disk. Three runs alternated with
 release 0.3.0 (4030d15). They end at 84% of the raw space, **before cleaning starts**, so the steady state is slower.
-[scale-of-0.4.0.md](scale-of-0.4.0.md) has runs on separate machines.
+[scale-of-0.4.0.md](scale-of-0.4.0.md) has runs on separate machines. [slow-disks.md](slow-disks.md) has collapsed runs, and corrects
+the disk's bandwidth below, which holds only for a burst.
 
 ## The limit
 

@@ -88,6 +88,7 @@ Commit 5e7745e8 combines the first part of the work on 0.4.0, so the commits tha
 - [When a fragment may be deleted](reclamation-rule.md)
 - [Compaction policy](compaction-policy.md)
 - [Cleaning late, in the order of a score](late-cleaning.md)
+- [Cleaning ahead of the writes](cleaning-ahead.md)
 - [One space policy](space-policy.md)
 - [Writes, compaction and repair when space is short](space-shortage.md)
 - [A reserve for repair](reserve-for-repair.md)

@@ -11,6 +11,11 @@ hedged. A node's histogram also counts the puts that their sender has abandoned.
 **Fix.** A put with few siblings is late after the usual duration of such puts, and at least 1 s. It is replaced by the same rules as any other, so
 the limits of hosts and racks hold. While a shard cleans, only a node that is too full starts automatic moves, because the writes fill a healthy empty node.
 
+A writer also kept any number of late nodes suspect, for up to 5 s each. On 100 congested machines, 24% of the chunk reads avoided their node. Now at most
+a tenth of the nodes that answer probes, or 3, stay suspect beyond the first probe.
+
 **Limit.** A shard that does not clean still moves fragments to a slow node, but each late put is redirected and makes the worker refuse further moves to it for a while.
 
-**Tests.** `ChunkRepairTest.RedirectsALateFragment` and `RebalanceTest.DoesNotFillANodeThatWritesAvoidDuringCleaning`.
+**Tests.** `ChunkRepairTest.RedirectsALateFragment`, `NodeSelectorTest.AvoidsFewNodesWhenAllAreLateAtTimes` and `RebalanceTest.DoesNotFillANodeThatWritesAvoidDuringCleaning`.
+
+The run with stopped nodes was not repeated after the fix.

@@ -22,15 +22,18 @@ class HedgeBudget {
   HedgeBudget(double hedges_per_request, double burst_size)
       : hedges_per_request_(hedges_per_request), burst_size_(burst_size), tokens_(burst_size) {}
 
-  void record_request() { tokens_ = std::min(tokens_ + hedges_per_request_, burst_size_); }
+  // A request of a higher `cost` earns and needs as many times the tokens.
+  void record_request(double cost = 1) {
+    tokens_ = std::min(tokens_ + cost * hedges_per_request_, burst_size_);
+  }
 
   bool has_token() const { return tokens_ >= 1; }
 
-  bool try_acquire() {
-    if (!has_token()) {
+  bool try_acquire(double cost = 1) {
+    if (tokens_ < cost) {
       return false;
     }
-    tokens_ -= 1;
+    tokens_ -= cost;
     return true;
   }
 

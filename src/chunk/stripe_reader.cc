@@ -14,6 +14,14 @@ Duration get_transfer_allowance(const StripeRequest& request) {
   return 10ns * std::max<int64_t>(request.length, request.concurrent_bytes);
 }
 
+// A hedge reads 8 times the length, so a burst of large ones would saturate the disks for seconds.
+double get_hedge_cost(const StripeRequest& request) {
+  constexpr double kLengthPerToken = 32 * kKiB;
+  return request.priority == ReadPriority::kForeground
+             ? std::max(request.length / kLengthPerToken, 1.0)
+             : 1;
+}
+
 ReadClass get_read_class(ReadPriority priority) {
   if (priority == ReadPriority::kForeground) {
     return ReadClass::kForeground;
@@ -119,11 +127,11 @@ Duration StripeReader::get_hedge_delay(const StripeRequest& request) {
 
 bool StripeReader::try_hedge(const StripeRequest& request, FragmentMask late_fragments) {
   return find_avoided_fragments(request, late_fragments) == late_fragments ||
-         get_policy(request.priority).budget.try_acquire();
+         get_policy(request.priority).budget.try_acquire(get_hedge_cost(request));
 }
 
 void StripeReader::record_request(const StripeRequest& request) {
-  get_policy(request.priority).budget.record_request();
+  get_policy(request.priority).budget.record_request(get_hedge_cost(request));
 }
 
 void StripeReader::record_latency(const StripeRequest& request, Duration latency) {

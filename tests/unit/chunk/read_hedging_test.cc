@@ -116,5 +116,26 @@ TEST_P(ReadHedgingTest, KeepsAvoidingANodeThatStallsRepeatedly) {
   EXPECT_LE(delayed_cycle_count, 5);
 }
 
+TEST(LargeReadHedgingTest, CommonDelayReconstructsFewReads) {
+  constexpr uint32_t kRowCount = 128;
+  constexpr size_t kReadCount = 64;
+  ObjectIoFixture fixture(kDataFragmentCount * kRowCount);
+  const Chunk chunk = fixture.write_chunk().value().chunk;
+  for (FakeStorageNode& node : fixture.nodes) {
+    node.delay = 200ms;
+  }
+  const BlockSpan span{0, kRowCount};
+  std::vector<Task<Result<std::vector<Buffer>>>> reads;
+  while (reads.size() < kReadCount) {
+    reads.push_back(fixture.io.reader.read_chunk(FakeCluster::kShard, chunk, {&span, 1},
+                                                 ReadPriority::kForeground));
+  }
+  for (const auto& blocks : fixture.run(wait_for_all(std::move(reads)))) {
+    EXPECT_TRUE(blocks);
+  }
+
+  EXPECT_LT(fixture.get_read_count(), 4 * kReadCount);
+}
+
 }  // namespace
 }  // namespace caldera

@@ -104,3 +104,32 @@ Beside 1 MiB reads, the longest commit of three runs took 137 to 166 ms. The cau
 Mixed sizes in bursts, with scans, at 25,000 ops/s: 0.1.0 served 11,400 with a write p99 of 4.4 s, on a busier machine. Three runs
 of this design served 20,800 to 25,300, with 0.17 to 1.2 s, and 52 to 125 ms for the 4 KiB writes of another volume. The target of
 10 ms is missed. In one such run on a tmpfs an append took 0.5 ms on the node and 8.4 ms at the gateway, whose one active thread was the limit.
+
+## Saturated disks
+
+Small writes beside scans and a restore had a p99 of 0.7 s. A slice left the window after 5 ms, so at least 300 MiB/s of transfers
+started. On a device with less to spare, their whole queue depth then waited in front of each append and commit.
+
+`NeighboursTest` reproduces it: all simulated disks share one FIFO device. It has 8 scans at depth 4, a restore at depth 16, all of 1 MiB,
+and 1,000 small writes a second. **These are simulated times, from single runs.** The change was not timed on a real disk.
+
+| Device | Before: small writes' p99, transfers | After |
+|---|---|---|
+| 400 MiB/s, 1 ms | 610 ms, 395 MiB/s | 33 ms, 365 MiB/s |
+| The same with 8,000 small writes a second | | 44 ms, 332 MiB/s |
+| 3,000 MiB/s, 20 ms | 114 ms, 406 MiB/s | 115 ms, 361 MiB/s |
+| 100 MiB/s, 1 ms | 32 s, 8 MiB/s | [28 s, 10 MiB/s](bugs/read-amplification-in-overload.md) |
+
+The first "before" had no idle time after the volumes were filled, so its small writers did not count as interactive for the first second.
+With the same start, and two more seconds of warmup, the result after the change was 30 ms.
+
+The timeout of large transfers now grows by twice the small writes' latency above a target. The target is a quarter above their latency
+in the last probe, during which transfers leave the window only when they end. Nothing changes below 10 ms.
+
+| Option | Outcome |
+|---|---|
+| A timeout that follows the latency itself, or a fixed target | Not built. On disks of 20 ms, transfers would get one window for each round trip, although bandwidth is free. |
+| The same control for deep queues of small requests | Not built. A busy volume's queue gets deep whenever the latency rises, and it would then be served below its rate for good. |
+| The lowest recent latency as the base | Not built. Under a permanent load, each period's minimum includes the previous period's target. |
+| A probe of one round | The queue had not drained, so the base was too high: 279 ms. Rounds now repeat until the latency stops falling. |
+| A window only beside interactive connections | At a high latency, the small writers get deep queues themselves, which switched the window off. With 8,000 writes a second, the p99 was 33 s, and 0.56 s once deep queues counted and hedges were charged by their length. |

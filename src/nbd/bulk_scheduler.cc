@@ -45,10 +45,19 @@ void BulkScheduler::Queue::start_on_device(Operation operation, Buffer data) {
 
 void BulkScheduler::submit_operation(Queue& queue, Operation operation, Buffer data, bool is_bulk) {
   const Instant now = get_cached_time();
-  const Instant interactive_time = interactive_request_time_;
   const auto score =
       static_cast<int64_t>(divide_round_up(operation.get_length(), kLengthPerScoreUnit));
   queue.bulk_score_ = std::clamp(queue.bulk_score_ + (is_bulk ? score : -1), -kMaxScore, kMaxScore);
+  const bool is_large = is_bulk && operation.get_length() >= kMinBulkSize;
+  queue.large_score_ =
+      std::clamp(queue.large_score_ + (is_large ? score : -1), -kMaxScore, kMaxScore);
+  const Instant interactive_time =
+      queue.large_score_ > 0 ? small_request_time_ : interactive_request_time_;
+  if (is_large) {
+    queue.large_period_end_time_ = now + kBulkPeriod;
+  } else if (now >= queue.large_period_end_time_) {
+    small_request_time_ = now;
+  }
   if (is_bulk) {
     queue.interactive_start_time_ = now + kBulkPeriod;
   } else if (queue.interactive_start_time_ == Instant::max()) {
@@ -62,15 +71,8 @@ void BulkScheduler::submit_operation(Queue& queue, Operation operation, Buffer d
     return;
   }
   operation.mark_as_paced();
-  if (operation.get_length() < kMinBulkSize && waiting_queues_.empty() && !is_window_full()) {
-    start_in_window(queue, std::move(operation), std::move(data));
-    return;
-  }
-  queue.operations_.emplace_back(std::move(operation), std::move(data));
-  if (!queue.is_linked()) {
-    waiting_queues_.push_back(queue);
-    schedule_run();
-  }
+  (queue.large_score_ > 0 ? large_request_window_ : deep_queue_window_)
+      .submit_operation(queue, std::move(operation), std::move(data));
 }
 
 void BulkScheduler::add_small_operation_cost(uint64_t cost, Instant now) {
@@ -83,10 +85,28 @@ void BulkScheduler::add_small_operation_cost(uint64_t cost, Instant now) {
 }
 
 void BulkScheduler::record_bulk_end(const Queue& queue, uint64_t offset) {
-  const auto entry = std::ranges::find_if(window_, [&](const WindowEntry& candidate) {
+  large_request_window_.record_end(queue, offset);
+  deep_queue_window_.record_end(queue, offset);
+}
+
+void BulkScheduler::Window::submit_operation(Queue& queue, Operation operation, Buffer data) {
+  if (operation.get_length() < kMinBulkSize && !queue.is_linked() && waiting_queues_.empty() &&
+      !is_full()) {
+    start_operation(queue, std::move(operation), std::move(data));
+    return;
+  }
+  queue.operations_.emplace_back(std::move(operation), std::move(data));
+  if (!queue.is_linked()) {
+    waiting_queues_.push_back(queue);
+    schedule_run();
+  }
+}
+
+void BulkScheduler::Window::record_end(const Queue& queue, uint64_t offset) {
+  const auto entry = std::ranges::find_if(entries_, [&](const Entry& candidate) {
     return candidate.queue == &queue && candidate.offset == offset;
   });
-  if (entry == window_.end()) {
+  if (entry == entries_.end()) {
     return;
   }
   const Instant now = get_cached_time();
@@ -95,18 +115,17 @@ void BulkScheduler::record_bulk_end(const Queue& queue, uint64_t offset) {
       std::min(entry->expiry_time,
                entry->start_time + scale_occupancy(now - entry->start_time, entry->cost));
   if (entry->expiry_time <= now) {
-    window_cost_ -= entry->cost;
-    window_.erase(entry);
+    cost_ -= entry->cost;
+    entries_.erase(entry);
   }
   schedule_run();
 }
 
-void BulkScheduler::run() {
-  for (; !window_.empty() && window_.front().expiry_time <= get_cached_time();
-       window_.pop_front()) {
-    window_cost_ -= window_.front().cost;
+void BulkScheduler::Window::run() {
+  for (; !entries_.empty() && get_first_expiry_time() <= get_cached_time(); entries_.pop_front()) {
+    cost_ -= entries_.front().cost;
   }
-  for (uint64_t started_cost = 0; !waiting_queues_.empty() && !is_window_full();) {
+  for (uint64_t started_cost = 0; !waiting_queues_.empty() && !is_full();) {
     if (started_cost >= kMaxCostPerRun) {
       schedule_run();
       return;
@@ -118,42 +137,53 @@ void BulkScheduler::run() {
     if (!queue.operations_.empty()) {
       waiting_queues_.push_back(queue);
     }
-    started_cost += start_in_window(queue, std::move(operation), std::move(data));
+    started_cost += start_operation(queue, std::move(operation), std::move(data));
   }
-  if (!window_.empty()) {
-    Scheduler::get_current().schedule_at(*this, window_.front().expiry_time);
+  if (!entries_.empty()) {
+    // The extension may end earlier.
+    const Instant review_time =
+        std::max(entries_.front().expiry_time, get_cached_time() + kWindowEntryTimeout);
+    Scheduler::get_current().schedule_at(*this, std::min(get_first_expiry_time(), review_time));
   }
 }
 
+Instant BulkScheduler::Window::get_first_expiry_time() const {
+  const Entry& entry = entries_.front();
+  return entry.queue != nullptr && this == &owner_.large_request_window_
+             ? entry.expiry_time + owner_.delay_estimator_.get_timeout_extension(get_cached_time())
+             : entry.expiry_time;
+}
+
 // Returns the cost of `operation`.
-uint64_t BulkScheduler::start_in_window(Queue& queue, Operation operation, Buffer data) {
+uint64_t BulkScheduler::Window::start_operation(Queue& queue, Operation operation, Buffer data) {
   const uint64_t cost = get_cost(operation);
   const Instant now = get_cached_time();
-  window_.push_back({&queue, operation.get_offset(), cost, now,
-                     now + scale_occupancy(kWindowEntryTimeout, cost)});
-  window_cost_ += cost;
+  entries_.push_back({&queue, operation.get_offset(), cost, now,
+                      now + scale_occupancy(kWindowEntryTimeout, cost)});
+  cost_ += cost;
   if (!is_pending()) {
-    Scheduler::get_current().schedule_at(*this, window_.front().expiry_time);
+    Scheduler::get_current().schedule_at(*this, entries_.front().expiry_time);
   }
   queue.start_on_device(std::move(operation), std::move(data));
   return cost;
 }
 
-uint64_t BulkScheduler::get_window_size() const { return kMinWindowSize + previous_period_cost_; }
+uint64_t BulkScheduler::Window::get_size() const {
+  return kMinWindowSize + owner_.previous_period_cost_;
+}
 
 // An Operation above the window's size stays in it for longer, so the mean is that size.
-Duration BulkScheduler::scale_occupancy(Duration duration, uint64_t cost) const {
-  return std::max(duration, Duration(duration.count() * cost / get_window_size()));
+Duration BulkScheduler::Window::scale_occupancy(Duration duration, uint64_t cost) const {
+  return std::max(duration, Duration(duration.count() * cost / get_size()));
 }
 
-bool BulkScheduler::is_window_full() const {
-  const auto queue_count = static_cast<ptrdiff_t>(window_cost_ / kWindowSizePerQueue);
+bool BulkScheduler::Window::is_full() const {
+  const auto queue_count = static_cast<ptrdiff_t>(cost_ / kWindowSizePerQueue);
   const auto end = waiting_queues_.end();
-  return window_cost_ >= get_window_size() &&
-         std::ranges::next(waiting_queues_.begin(), queue_count, end) == end;
+  return cost_ >= get_size() && std::ranges::next(waiting_queues_.begin(), queue_count, end) == end;
 }
 
-void BulkScheduler::schedule_run() {
+void BulkScheduler::Window::schedule_run() {
   if (!waiting_queues_.empty() && !ListHook::is_linked()) {
     Scheduler::get_current().schedule(*this);
   }

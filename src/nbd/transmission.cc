@@ -440,6 +440,9 @@ void Transmission::handle_result(Request& request, uint64_t offset, const Error*
   if (request.is_bulk) {
     limits_.scheduler->record_bulk_end(bulk_queue_, offset);
   }
+  if (request.command == Command::kWrite && request.length < kMinBulkSize) {
+    limits_.scheduler->record_small_write(request.start_time);
+  }
   const ReplyError result = error == nullptr ? ReplyError::kNone : to_reply_error(error->code);
   request.may_be_applied |= result != ReplyError::kPermission;
   if (error != nullptr) {

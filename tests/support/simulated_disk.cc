@@ -49,7 +49,7 @@ void SimulatedDisk::start_read(uint64_t offset, BufferChain buffers, DiskComplet
     }
     return {};
   };
-  start_operation(completion, std::move(read), read_delay_);
+  start_operation(completion, std::move(read), read_delay_ + reserve_bandwidth(length));
 }
 
 void SimulatedDisk::start_write(PendingWrite write, Durability durability,
@@ -63,12 +63,15 @@ void SimulatedDisk::start_write(PendingWrite write, Durability durability,
   counters_.written_bytes += length;
   const uint64_t write_id = ++counters_.write_count;
   pending_writes_.emplace(write_id, std::move(write));
-  start_operation(completion, [this, write_id, durability] {
-    Status status = check_writable();
-    apply_write(pending_writes_.extract(write_id).mapped(),
-                status ? durability : Durability::kVolatile);
-    return status;
-  });
+  start_operation(
+      completion,
+      [this, write_id, durability] {
+        Status status = check_writable();
+        apply_write(pending_writes_.extract(write_id).mapped(),
+                    status ? durability : Durability::kVolatile);
+        return status;
+      },
+      reserve_bandwidth(length));
 }
 
 void SimulatedDisk::start_sync(DiskCompletion& completion) {
@@ -186,6 +189,15 @@ void SimulatedDisk::start_operation(DiskCompletion& completion,
     link->finish_request(
         close_count == close_count_ ? action() : make_error(ErrorCode::kIo, "the disk was closed"));
   });
+}
+
+Duration SimulatedDisk::reserve_bandwidth(uint64_t length) {
+  if (!bandwidth_) {
+    return {};
+  }
+  bandwidth_->idle_time = std::max(bandwidth_->idle_time, events_.get_time()) +
+                          Duration(1s) * length / bandwidth_->bytes_per_second;
+  return bandwidth_->idle_time - events_.get_time();
 }
 
 Status SimulatedDisk::check_writable() {

@@ -20,6 +20,12 @@ struct SimulatedDiskOptions {
   Duration max_latency = 500us;
 };
 
+// A device that transfers the requests of one or more disks in the order of their arrival.
+struct SharedBandwidth {
+  uint64_t bytes_per_second = 0;
+  Instant idle_time;
+};
+
 // A Disk in sparse memory. Operations take effect when they complete, in a random order.
 class SimulatedDisk final : public Disk {
  public:
@@ -61,6 +67,9 @@ class SimulatedDisk final : public Disk {
   // The reads that start from now on take `delay` longer.
   void set_read_delay(Duration delay) { read_delay_ = delay; }
   void set_latency(Duration minimum, Duration maximum);
+  void set_bandwidth(std::shared_ptr<SharedBandwidth> bandwidth) {
+    bandwidth_ = std::move(bandwidth);
+  }
   void set_max_size(uint64_t max_size) { options_.max_size = max_size; }
 
   // Inverts one bit of the byte at `offset`.
@@ -102,6 +111,8 @@ class SimulatedDisk final : public Disk {
   // Runs `action` after a random latency, even if `completion` is destroyed, but not after close().
   void start_operation(DiskCompletion& completion, std::move_only_function<Status()> action,
                        Duration extra_delay = {});
+  // Returns the time until the device has transferred `length` more bytes.
+  Duration reserve_bandwidth(uint64_t length);
   void copy_content(uint64_t offset, MutableByteSpan output) const;
   Status check_writable();
   void apply_write(const PendingWrite& write, Durability durability);
@@ -123,6 +134,7 @@ class SimulatedDisk final : public Disk {
   bool are_reads_failing_ = false;
   Duration read_delay_{};
   Counters counters_;
+  std::shared_ptr<SharedBandwidth> bandwidth_;  // Null without a limit.
 };
 
 }  // namespace caldera

@@ -93,6 +93,7 @@ Commit 5e7745e8 combines the first part of the work on 0.4.0, so the commits tha
 - [Writes, compaction and repair when space is short](space-shortage.md)
 - [A reserve for repair](reserve-for-repair.md)
 - [Many gateways share the free space](space-shares.md)
+- [One measure of space](one-measure-of-space.md)
 - [Usage accounting](usage-accounting.md)
 
 ## Metadata

@@ -47,3 +47,17 @@ They now use the reserve of class `REPAIR` also if the data does not fit. Before
 That does not suffice after a saturating load: with 3 of 14 nodes dead, 45% of the chunks have 8 fragments, and their ninths need 5% of
 each disk, while 2% to 4% is free. Cleaning cannot help, because a copy has 11 fragments. Keeping 5% more free on clusters of 14 to 19
 hosts that are over 75% full would fix it. At 85% that would halve the garbage, and so about double the copying. It was not built.
+
+## Later attempts, which failed
+
+**Three of 14 nodes fail at 78% full under load.** The data needs over 99% of the other 11, so no policy sustains overwrites. These tried to keep
+enough for the ninth fragments and for 90 s of paced writes. Each is one simulated run with a saturating load.
+
+| Attempt | Outcome |
+|---|---|
+| Cleaning starts 5 or 10 points earlier, on disks of 64 MiB | Healthy writes fell from 381 to 324 a second, and no more was free: the load takes what cleaning frees. After the failure, writes stalled for 5 s. All chunks got a ninth fragment, also without the change. |
+| Gateways also count 5 or 8 points less as free while all 14 hosts are up, on disks of 32 MiB | `OutageDuringSaturatingOverwritesLeavesSpaceForWritesAndRepair` still showed the issue. |
+
+**At the live limit, 14 hosts rebuild only one failure.** A limit of 95% of the 11 smallest hosts stopped a fill of disks of 256 MiB at 70.9% instead of 79.0%. Three
+failures were then rebuilt, where 515 chunks had stayed degraded. But `LiveLimitTest.LeavesThePromisedCapacity` fails with it: clients are promised
+88% of disks from 1 GiB, and 88% of 14 disks exceed 12. No limit satisfies both, so the promise stays.

@@ -11,10 +11,6 @@ constexpr double kMinStartPressure = 0.4;
 constexpr double kMaxStartPressure = 0.8;
 constexpr Duration kInflowDecayTime = 1min;
 
-// 1 GB/s and 8 MB/s.
-constexpr Duration kMinEntryDelay = 4us;
-constexpr Duration kMaxEntryDelay = 500us;
-
 // The change of the journal's target for each written block. It grows more slowly, because cleaning
 // must first free that space.
 constexpr double kShrinkRate = 0.5;
@@ -33,19 +29,8 @@ double BufferBudget::get_share(const TailUsage& usage, double journal_block_coun
       static_cast<double>(usage.entry_count) / journal_block_count);
 }
 
-double BufferBudget::get_fill(TailUsage usage, uint64_t pending_block_count) const {
-  usage.entry_count += pending_block_count;
-  usage.buffered_block_count += pending_block_count;
+double BufferBudget::get_fill(const TailUsage& usage) const {
   return get_share(usage, journal_.max_block_count);
-}
-
-Duration BufferBudget::get_entry_delay(const TailUsage& usage, uint64_t pending_block_count) const {
-  const double severity = (get_fill(usage, pending_block_count) - kPacingFill) / (1 - kPacingFill);
-  if (severity <= 0) {
-    return Duration::zero();
-  }
-  return std::chrono::duration_cast<Duration>(
-      kMinEntryDelay * std::pow(1.0 * kMaxEntryDelay / kMinEntryDelay, std::min(severity, 1.0)));
 }
 
 double BufferBudget::get_pressure(const TailUsage& usage) const {

@@ -11,17 +11,13 @@ namespace caldera {
 // entry of a tail counts as one block of the journal. See journal/write-stalls.md.
 class BufferBudget {
  public:
-  // Writes slow down from this fill.
+  // Busy volumes slow down from this fill, and wait at 1.
   static constexpr double kPacingFill = 0.85;
 
   BufferBudget(uint64_t buffer_block_count, uint64_t max_journal_block_count);
 
   // Returns the used share of the buffer or of the journal's limit, whichever is greater.
-  double get_fill(TailUsage usage, uint64_t pending_block_count = 0) const;
-
-  // Returns the time between two admitted entries. It grows exponentially from kPacingFill to 1, so
-  // that some fill between them matches any rate of destaging.
-  Duration get_entry_delay(const TailUsage& usage, uint64_t pending_block_count) const;
+  double get_fill(const TailUsage& usage) const;
 
   // The same for the journal's target, which may be below its limit.
   double get_pressure(const TailUsage& usage) const;

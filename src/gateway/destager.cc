@@ -15,8 +15,8 @@ const StageHistogram kDestageStage("destage");
 // The share of the budget above kPacingFill. Small tails may exceed the budget by as much, and one
 // destage takes at most as much.
 constexpr double kHeadroom = 1 - BufferBudget::kPacingFill;
-// Writes have their lowest rate at a fill of 1, and wait at this.
-constexpr double kMaxFill = 1.05;
+// Busy volumes wait at a fill of 1, and the others only at this.
+constexpr double kMaxQuietFill = 1.05;
 
 // Zero and chunk entries cost little memory, but delay the reclamation of what they replace.
 constexpr uint64_t kMaxExtentBlockCount = 64 * kMiB / kBlockSize;
@@ -68,26 +68,29 @@ void Destager::add_lease(std::shared_ptr<AttachmentLease> lease) {
 }
 
 bool Destager::has_small_tail(const AttachmentLease& lease) const {
-  return budget_.get_fill(get_tail(lease).get_usage(), lease.pending_entry_count) *
-             static_cast<double>(entries_.size()) <
+  return budget_.get_fill(get_tail(lease).get_usage()) * static_cast<double>(entries_.size()) <
          kHeadroom;
 }
 
 bool Destager::has_capacity(const AttachmentLease& lease) const {
+  const double max_fill = pacer_.is_busy(lease.pacer_account) ? 1 : kMaxQuietFill;
   return !lacks_space_for_padding_ &&
          get_admitted_entry_count(lease) < options_.max_tail_entry_count &&
-         (budget_.get_fill(context_.head_usage) < kMaxFill || has_small_tail(lease));
+         (budget_.get_fill(context_.head_usage) < max_fill || has_small_tail(lease));
 }
 
-Duration Destager::get_entry_delay(const AttachmentLease& lease,
-                                   uint64_t pending_block_count) const {
-  const Duration delay = budget_.get_entry_delay(context_.head_usage, pending_block_count);
-  return delay == Duration::zero() || has_small_tail(lease) ? Duration::zero() : delay;
+Duration Destager::get_write_delay(const AttachmentLease& lease) {
+  const double fill = budget_.get_fill(context_.head_usage);
+  pacer_.set_severity((fill - BufferBudget::kPacingFill) / kHeadroom, get_cached_time());
+  return fill <= BufferBudget::kPacingFill || has_small_tail(lease)
+             ? Duration::zero()
+             : pacer_.get_delay(lease.pacer_account);
 }
 
-void Destager::record_write(uint64_t entry_count, uint64_t block_count) {
+void Destager::record_write(AttachmentLease& lease, uint64_t entry_count, uint64_t block_count) {
   admitted_entry_count_ += entry_count;
   budget_.record_write(block_count);
+  pacer_.record_write(lease.pacer_account, has_small_tail(lease) ? 0 : entry_count);
 }
 
 bool Destager::has_reserve_for_zeros(const AttachmentLease& lease) const {
@@ -346,7 +349,7 @@ Task<> Destager::run_destage(Entry& entry) {
   std::erase(running_entries_, &entry);
   count_running_destages();
   lease.capacity_changed.notify_all();
-  if (is_out_of_space_ || budget_.get_fill(context_.head_usage) < kMaxFill) {
+  if (is_out_of_space_ || budget_.get_fill(context_.head_usage) < kMaxQuietFill) {
     wake_throttled_writes();
   }
   start_callback_.schedule_last();

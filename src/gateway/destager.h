@@ -26,12 +26,11 @@ class Destager {
   // cannot starve it.
   bool has_capacity(const AttachmentLease& lease) const;
 
-  // Returns the time that each entry of `lease` takes from all volumes together, while
-  // `pending_block_count` admitted blocks have yet to reach the buffer.
-  Duration get_entry_delay(const AttachmentLease& lease, uint64_t pending_block_count) const;
+  // Returns how long `lease` should delay a write for which it has capacity.
+  Duration get_write_delay(const AttachmentLease& lease);
 
   // Call for each submitted write, with the entries that it adds and its blocks of data.
-  void record_write(uint64_t entry_count, uint64_t block_count);
+  void record_write(AttachmentLease& lease, uint64_t entry_count, uint64_t block_count);
 
   // Whether `lease` may write zeros without capacity, because destages fail or wait. Zeros need
   // neither the buffer nor storage nodes, and shrink a destage that lacks space.
@@ -95,6 +94,7 @@ class Destager {
   IoJobRunner run_job_;
   DestageOptions options_;
   BufferBudget budget_;
+  WritePacer pacer_;
   uint64_t read_cache_size_;
   uint64_t admitted_entry_count_ = 0;
   std::list<Entry> entries_;

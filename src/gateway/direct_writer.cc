@@ -76,7 +76,6 @@ Task<> DirectWriter::write_chunk(Queue& queue) {
            block_count + queue.waiting.front()->block_count <= kTargetChunkBlockCount);
   queue.waiting_block_count -= block_count;
 
-  const uint32_t entry_count = group.entry_count;
   bool is_stored = false;
   while (true) {
     if (group.lease->is_ended) {
@@ -95,7 +94,7 @@ Task<> DirectWriter::write_chunk(Queue& queue) {
     }
     co_await sleep_for(kRetryDelay);
   }
-  throttle_.record_end(block_count, entry_count, is_stored);
+  throttle_.record_end(block_count, is_stored);
   --queue.active_chunk_count;
   start_callback_.schedule_last();
 }

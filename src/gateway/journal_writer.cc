@@ -142,7 +142,7 @@ Task<> JournalWriter::run_batch(Instant start_time) {
   pacer_.record_batch(
       {start_time, writing_volume_count_, batch.block_count, queue_.get_active_flow_count()});
   const Status status = co_await store_batch(batch);
-  throttle_.record_end(batch.block_count, batch.block_count, status.has_value());
+  throttle_.record_end(batch.block_count, status.has_value());
   for (WriteGroup& group : batch.groups) {
     if (status) {
       committer_.submit(std::move(group));

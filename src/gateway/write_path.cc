@@ -17,18 +17,12 @@ const Counter kThrottledWrites("space_throttled_writes");
 
 constexpr Duration kNoSpaceRetryDelay = 50ms;
 constexpr int kGarbageTimeoutFactor = 6;
+// A paced write checks its delay at this interval, because the rate changes with the buffer's fill.
+constexpr Duration kPacingInterval = 1ms;
 
 bool is_within_one_range(const BlockWrite& write) {
   const uint64_t range_block_count = write.lease->view->get_range_block_count();
   return write.first_block % range_block_count + write.block_count <= range_block_count;
-}
-
-bool is_direct(const BlockWrite& write, uint32_t min_block_count) {
-  return write.block_count >= min_block_count && is_within_one_range(write);
-}
-
-uint32_t count_entries(const BlockWrite& write, uint32_t min_direct_block_count) {
-  return write.data.empty() || is_direct(write, min_direct_block_count) ? 1 : write.block_count;
 }
 
 bool is_unmapped(const Location& location) { return location.entry.kind == EntryKind::kZero; }
@@ -39,7 +33,7 @@ WritePath::WritePath(MapContext& context, const IoJobRunner& run_job, const Gate
     : nodes_(context.io.nodes),
       direct_write_block_count_(options.direct_write_block_count),
       no_space_timeout_(options.no_space_timeout),
-      throttle_(nodes_, destager_),
+      throttle_(nodes_),
       destager_(context, run_job, options),
       committer_(context.io.cluster, destager_),
       journal_writer_(context.io, committer_, throttle_, options.journal),
@@ -50,9 +44,8 @@ bool WritePath::try_submit(BlockWrite& write) {
   if (is_out_of_space() || space.is_at_live_limit || !destager_.has_capacity(*write.lease)) {
     return false;
   }
-  write.entry_count = count_entries(write, direct_write_block_count_);
-  if (!write.lease->buffer_lock.try_acquire() ||
-      (!write.data.empty() && !throttle_.try_admit(space, write))) {
+  if (destager_.get_write_delay(*write.lease) > Duration::zero() ||
+      !throttle_.is_open(space, write.block_count) || !write.lease->buffer_lock.try_acquire()) {
     return false;
   }
   submit(write);
@@ -62,7 +55,6 @@ bool WritePath::try_submit(BlockWrite& write) {
 Task<std::optional<Outcome>> WritePath::submit_when_admitted(BlockWrite& write,
                                                              Outcome previous_outcome) {
   AttachmentLease& lease = *write.lease;
-  write.entry_count = count_entries(write, direct_write_block_count_);
   bool lacks_space = previous_outcome == Outcome::kNoSpace;
   bool adds_data = false;
   if (nodes_.get_space().is_at_live_limit) {
@@ -91,7 +83,7 @@ Task<bool> WritePath::wait_for_admission(const BlockWrite& write, bool is_retry)
   }
   AttachmentLease& lease = *write.lease;
   const Instant start_time = get_cached_time();
-  bool is_throttled = throttle_.lacks_disk_space(write);
+  bool is_throttled = !throttle_.is_open(nodes_.get_space(), write.block_count);
   const ScopeExit record_wait([&] {
     if (const Duration duration = get_cached_time() - start_time; is_throttled) {
       kThrottledWrites.add();
@@ -105,15 +97,15 @@ Task<bool> WritePath::wait_for_admission(const BlockWrite& write, bool is_retry)
     lock = co_await lease.buffer_lock.acquire();
   }
   while (co_await wait_for_buffer(write)) {
-    if (throttle_.try_admit(nodes_.get_space(), write)) {
+    if (throttle_.is_open(nodes_.get_space(), write.block_count)) {
       co_return true;
     }
-    is_throttled |= throttle_.lacks_disk_space(write);
+    is_throttled = true;
     SpaceThrottle::Pacing pacing = SpaceThrottle::Pacing::kNone;
     if (!std::exchange(is_retry, true)) {
       pacing = co_await choose_pacing(write);
     }
-    co_await throttle_.wait_for_turn(write, pacing);
+    co_await throttle_.wait_for_turn(lease, write.block_count, pacing);
     if (!lease.is_ended && destager_.has_capacity(lease)) {
       co_return true;
     }
@@ -127,13 +119,16 @@ Task<bool> WritePath::wait_for_buffer(const BlockWrite& write) {
   const bool has_data = !write.data.empty();
   while (!lease.is_ended) {
     if (destager_.has_capacity(lease) || (!has_data && destager_.has_reserve_for_zeros(lease))) {
-      co_return true;
-    }
-    if (destager_.is_out_of_space()) {
+      if (destager_.get_write_delay(lease) == Duration::zero() || !has_data) {
+        co_return true;
+      }
+      co_await sleep_for(kPacingInterval);
+    } else if (destager_.is_out_of_space()) {
       break;
+    } else {
+      destager_.check_budgets(lease);
+      co_await destager_.wait_for_capacity(write.lease);
     }
-    destager_.check_budgets(lease);
-    co_await destager_.wait_for_capacity(write.lease);
   }
   co_return false;
 }
@@ -142,21 +137,21 @@ void WritePath::submit(BlockWrite& write) {
   AttachmentLease& lease = *write.lease;
   CALDERA_ASSERT(write.block_count > 0 && !lease.is_ended);
   write.writer->record_submission(write);
+  write.entry_count = 1;
   if (write.data.empty()) {
     WriteGroup group{.lease = &lease};
     group.add_write(write);
     committer_.submit(std::move(group));
-  } else if (is_direct(write, direct_write_block_count_)) {
+  } else if (write.block_count >= direct_write_block_count_ && is_within_one_range(write)) {
     direct_writer_.submit(write);
   } else {
+    write.entry_count = write.block_count;
     journal_writer_.submit(write);
   }
   lease.pending_entry_count += write.entry_count;
   const uint64_t data_block_count = write.data.empty() ? 0 : write.block_count;
-  destager_.record_write(write.entry_count, data_block_count);
-  if (data_block_count > 0) {
-    throttle_.record_start(write);
-  }
+  destager_.record_write(lease, write.entry_count, data_block_count);
+  throttle_.record_start(data_block_count);
 }
 
 // A write whose blocks cannot be looked up counts as an overwrite.

@@ -111,7 +111,8 @@ Small writes beside scans and a restore had a p99 of 0.7 s. A slice left the win
 started. On a device with less to spare, their whole queue depth then waited in front of each append and commit.
 
 `NeighboursTest` reproduces it: all simulated disks share one FIFO device. It has 8 scans at depth 4, a restore at depth 16, all of 1 MiB,
-and 1,000 small writes a second. **These are simulated times, from single runs.** The change was not timed on a real disk.
+and 1,000 small writes a second. **These are simulated times, from single runs.** The change was not timed on a real disk. The builds after it also had the
+[reverted pacing of the buffer](write-stalls.md#one-fair-queue-instead-of-a-rate-for-each-volume), which these small writes should not reach.
 
 | Device | Before: small writes' p99, transfers | After |
 |---|---|---|

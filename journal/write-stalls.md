@@ -67,3 +67,34 @@ simultaneous runs (5.46 and 5.67). The gateway sent 5% more and the worker 4%, p
 
 A reserve of some seconds of writes was rejected on paper. The rigs of `bench/production-ratios` turn their space over as fast
 as the main job, and [two points of reserve](late-cleaning.md#model) cost them up to 1.2 disk bytes for each user byte.
+
+## One fair queue instead of a rate for each volume
+
+**This is not in the product.** The commit "Pace a filling write buffer through the fair queue" has it with two tests, and the next one reverts it.
+It passed 150 simulation seeds and the cluster tests of space and writes, but was not run with `SlowDiskTest`, or timed on the main job.
+
+The pacer gives each volume the same rate, of at least 200 blocks a second and with a burst of 256, and it ignores the writes in flight.
+Many volumes or deep queues therefore overshoot the limit, and then quiet volumes wait with all others until destages had caught up.
+
+In that commit the fill includes the admitted writes, and sets one rate for the gateway. The fair queue that already divides the
+[free space](bugs/retry-garbage.md) divides that too, and the pacer is gone. Single runs in the simulator, with a buffer of 32 MiB, and with
+all disks on one FIFO device:
+
+| Busy volumes | Before: quiet volumes' p99, busy MiB/s | After |
+|---|---|---|
+| 30 at depth 2, writes of 16 KiB, a device of 400 MiB/s | 11 ms, 98 | 10 ms, 99 |
+| The same at depth 128 | 1,260 ms, 129 | 47 ms, 136 |
+| 100 in bursts of 16, 25,000 ops/s, disks of 10 ms | 1,916 ms, 213 | 237 ms, **134** |
+| The same at 15,000 ops/s, with a buffer of 128 MiB | 54 ms, 148 | 55 ms, 148 |
+
+The third row is the cost. The earlier rate was measured over 1.5 s while the buffer overflowed, but the writes in flight do take a part of a small
+buffer on slow disks.
+
+What remains with it:
+
+- The lowest rate is 8 MB/s. If destages are slower for long, the buffer reaches 105%, and only small tails still write.
+- On disks of 32 MiB at 85% full, the free space runs out before the throttle acts, and a quiet volume waited 1.1 s with the others.
+  A reserve that only quiet volumes may use was not tried.
+- `bench/neighbours bursty` writes about 170 MB/s, and the disks over three times that. On a device with less bandwidth, the busy volumes' queues grow without a bound.
+- On a machine without spare CPU, that load served 6,900 of 25,000 ops/s before these changes, while no stage of a write took long. The likely cause is that the window of
+  deep queues is refilled once for each iteration of the event loop. That was not tested.

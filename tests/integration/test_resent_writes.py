@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import time
 
 import pytest
 
@@ -13,6 +14,7 @@ from harness.relay_proxy import run_proxy
 from harness.scenarios import SMALL_CLUSTER, get_outcome, write_until_full
 from harness.waiting import TIMEOUT_SECONDS
 from known_issues.test_guest_failover import make_relay_uri
+from test_live_limit_during_shard_outage import LIMITED_CLUSTER
 
 SECTOR_SIZE = 512
 QUEUE_DEPTH = 256
@@ -40,18 +42,26 @@ def add_write_records(relay_uri, connection_count):
 
 
 def test_retry_after_enospc_does_not_apply_a_partial_block_twice(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER)
+    """At the live limit, only the mapped first block of the guest's write is accepted."""
+    cluster = start_cluster(**LIMITED_CLUSTER)
     cluster.run("volume", "create", "vm", "--size", 16 * MIB)
     uri = cluster.attach("vm", "--shared")
     with run_separate_relay(cluster, uri) as relay_uri:
         guest, other_client = Client(relay_uri), Client(uri)
         guest.write(0, b"a" * BLOCK_SIZE)
-        write_until_full(Client(cluster.create_attached_volume("filler", 1024 * MIB)),
+        write_until_full(Client(cluster.create_attached_volume("filler", 4096 * MIB)),
                          TIMEOUT_SECONDS)
+        time.sleep(2)  # For 1 s after an ENOSPC, the next one would precede the discard.
+        deadline = time.monotonic() + TIMEOUT_SECONDS
         cookie = guest.begin_write(SECTOR_SIZE, b"w" * (MIB - SECTOR_SIZE))
         # libnbd sends the payload only while it is polled.
         assert guest.poll_until(lambda: other_client.read(SECTOR_SIZE, 1) == b"w")
         other_client.discard(0, BLOCK_SIZE)
+        [log_path] = cluster.directory.glob("relays2/*.log")
+        while "writes wait until the cluster has free space" not in log_path.read_text():
+            assert time.monotonic() < deadline, "the relay has got no ENOSPC"
+            if guest.poll_reply(cookie, 0.1):
+                pytest.skip("a new measurement has put the live data below the limit")
         cluster.run("volume", "detach", "filler", "--force")
         cluster.run("volume", "delete", "filler", "--yes")
         guest.wait_for_reply(cookie)

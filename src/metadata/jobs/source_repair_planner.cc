@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "chunk/fragment_mask.h"
+#include "metadata/shard/newer_sources.h"
 
 namespace caldera {
 namespace {
@@ -20,23 +21,30 @@ class SourceDiagnosis {
         chunk_(chunk) {}
 
   // Returns the fewest fragments whose copies leave 8 after the return of any original disks.
-  FragmentMask select_targets(const proto::ChunkSources& record) const {
+  // `is_newer(source)` tells whether it was written after the first retention in its map.
+  FragmentMask select_targets(const proto::ChunkSources& record, const auto& is_newer) const {
+    // A copy would hold space that SourceRetainer can reclaim from a source that protects nothing.
+    const auto is_protective = [&](const proto::Source& source) {
+      return !shares_all_substitutes(source, chunk_, on_substitutes_) || !is_newer(source);
+    };
     FragmentMask exposed = lost_ | on_substitutes_;
     bool has_other_object = false;
     bool has_degraded_object = false;
+    bool has_protective_placement = false;
     for (const proto::Source& source : record.sources()) {
       if (source.has_content()) {
         has_other_object = true;
       } else if (const Chunk stripe = parse_stripe(source).value();
                  source.shard() == shard_.value && stripe.id == chunk_.id) {
         exposed &= ~(find_alternatives(stripe) & source.retained_fragments());
+        has_protective_placement = has_protective_placement || is_protective(source);
       } else {
         has_other_object = true;
-        has_degraded_object |= is_degraded(stripe);
+        has_degraded_object |= is_degraded(stripe) && is_protective(source);
       }
     }
-    if ((has_other_object && !has_degraded_object) || chunk_.has_lost_rows ||
-        count_fragments(lost_) > kParityFragmentCount) {
+    if (!(has_other_object ? has_degraded_object : has_protective_placement) ||
+        chunk_.has_lost_rows || count_fragments(lost_) > kParityFragmentCount) {
       return 0;
     }
     FragmentMask targets = 0;
@@ -125,6 +133,16 @@ void SourceRepairPlanner::advance_sweep(const HashMap<NodeId, StorageNode>& node
     sweep_.reset();
     return;
   }
+  std::optional<HashMap<uint64_t, uint64_t>> first_versions;  // Takes a scan of all records.
+  const auto is_newer = [&](const proto::Source& source) {
+    if (!find_source_object(source, state_.shard)) {
+      return false;
+    }
+    if (!first_versions) {
+      first_versions = find_first_retention_versions(state_);
+    }
+    return source.version() > first_versions->at(source.map());
+  };
   auto position = records.lower_bound({state_.shard, sweep_.value_or(ObjectId())});
   for (size_t source_count = 0; position != records.end() && position->first.first == state_.shard;
        ++position) {
@@ -138,7 +156,8 @@ void SourceRepairPlanner::advance_sweep(const HashMap<NodeId, StorageNode>& node
         chunk && !claimed_chunks_.contains(id)) {
       const SourceDiagnosis diagnosis(nodes, cluster_, get_time() - options_.repair_delay,
                                       state_.shard, *chunk);
-      if (const FragmentMask targets = diagnosis.select_targets(*position->second); targets != 0) {
+      if (const FragmentMask targets = diagnosis.select_targets(*position->second, is_newer);
+          targets != 0) {
         queue_.emplace(id, targets);
       }
     }

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/scope_exit.h"
 #include "chunk/failure_domain_map.h"
+#include "metadata/shard/newer_sources.h"
 #include "protocol/cluster_space.h"
 #include "protocol/sources.h"
 
@@ -102,15 +103,6 @@ bool has_source_on(const proto::ChunkSources& record, const HashSet<NodeId>& dis
       return disks.contains(node);
     });
   });
-}
-
-// Whether the segment or chunk of `source` has a fragment on each substitute disk of `chunk`.
-bool shares_all_substitutes(const ClusterClient& cluster, const proto::Source& source,
-                            const Chunk& chunk) {
-  const Placement placement = get_placement(source);
-  const FragmentMask shared = select_fragments(
-      [&](uint32_t index) { return std::ranges::count(placement, chunk.placement[index]) != 0; });
-  return (find_fragments(cluster, chunk.placement, is_unconfirmed) & ~shared) == 0;
 }
 
 }  // namespace
@@ -275,18 +267,8 @@ proto::ReleaseSources SourceRetainer::select_sources_for_space() const {
   return request;
 }
 
-// An object that is newer than the first retention in its map was written after the substitution.
-// If it is on all substitutes of its copy, it vanishes whenever that copy does.
 proto::ReleaseSources SourceRetainer::select_newer_sources() const {
-  HashMap<uint64_t, uint64_t> first_versions;  // By map.
-  for (const auto& [key, record] : state_.sources.get_records()) {
-    for (const proto::Source& source : record->sources()) {
-      if (find_source_object(source, state_.shard)) {
-        uint64_t& version = first_versions.try_emplace(source.map(), UINT64_MAX).first->second;
-        version = std::min(version, source.map_version());
-      }
-    }
-  }
+  const HashMap<uint64_t, uint64_t> first_versions = find_first_retention_versions(state_);
   proto::ReleaseSources request;
   for (const auto& [key, record] : state_.sources.get_records()) {
     const std::optional<Chunk> chunk = state_.find_chunk(key.second);
@@ -294,12 +276,13 @@ proto::ReleaseSources SourceRetainer::select_newer_sources() const {
       continue;
     }
     const bool is_loss_accepted = has_enough_fragments(cluster_, *chunk, is_confirmed_or_accepted);
+    const FragmentMask on_substitutes = find_fragments(cluster_, chunk->placement, is_unconfirmed);
     std::map<ObjectId, bool> needed_objects;  // All placements of an object are released together.
     for (const proto::Source& source : record->sources()) {
       if (const std::optional<ObjectId> object = find_source_object(source, state_.shard)) {
         needed_objects[*object] |=
             source.version() <= first_versions.at(source.map()) ||
-            (!is_loss_accepted && !shares_all_substitutes(cluster_, source, *chunk));
+            (!is_loss_accepted && !shares_all_substitutes(source, *chunk, on_substitutes));
       }
     }
     for (const auto& [object, is_needed] : needed_objects) {

@@ -199,6 +199,28 @@ TEST_P(CompactionSourceTest, ChunksSurviveTheDeathOfFourNodesOfTheirSources) {
 
 INSTANTIATE_TEST_SUITE_P(Disks, CompactionSourceTest, testing::Values(Substitution{false, 15, 4}));
 
+using NewerSourcesTest = InterimDisksTest;
+
+// These segments are on the same 8 replacement disks as their chunks, so they protect no data.
+TEST_P(NewerSourcesTest, OutageCopiesNoDataThatWasWrittenAfterTheFirstRetention) {
+  swap_disks_in_turn(10s);
+  for (uint32_t index = 0; index < kBlockCount / 16; ++index) {
+    write_blocks("a", index * 37 * 16 % kBlockCount, 16);
+  }
+  simulator.run_for(10s);
+  const uint64_t used_bytes = run(get_status).raw_used_bytes;
+  nodes[0]->process.crash();
+  nodes[1]->process.crash();
+  simulator.run_for(45s);
+  nodes[0]->process.restart();
+  nodes[1]->process.restart();
+  simulator.run_for(15s);
+  // Copies of 5 fragments of each chunk would take 5/8 of the volume's size.
+  EXPECT_LT(run(get_status).raw_used_bytes, used_bytes + kBlockCount * kBlockSize / 8);
+}
+
+INSTANTIATE_TEST_SUITE_P(Disks, NewerSourcesTest, testing::Values(Substitution{true, 11, 8}));
+
 using InterimSpareHostsTest = InterimDisksTest;
 
 // The first three interim disks get fragments without sources. Every spare host is interim too.

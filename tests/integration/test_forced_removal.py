@@ -39,7 +39,8 @@ def test_drain_ends_after_a_forced_removal_on_the_same_host(start_cluster):
     wait_until(lambda: not any(drain["fragment_count"]
                                for drain in cluster.run_json("node", "drain-status")),
                "all fragments have moved")
-    cluster.kill_nodes(*OLD_NAMES)
+    # A worker would replace the discarded sources with copies, so `name` would not be empty.
+    cluster.kill_nodes(*OLD_NAMES, "worker-0")
     cluster.run("node", "remove", *OLD_NAMES, "--force")
     (cluster.directory / name / "disk").unlink()
     cluster.set_config_value(name, "host", hosts["storage-0"])

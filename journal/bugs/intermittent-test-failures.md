@@ -9,3 +9,4 @@
 | `test_device_outlasts_a_resize_and_an_interrupted_unmap`, once, at a load of 120. | The script did not end. Its poll for the 5 s wait of `unmap` had no exit if that wait had passed, which is the probable cause. | The script repeats an `unmap` that it has missed. It passes with a first poll after 12 s. |
 | `test_waiting_writes_block_no_command`, once, in the same minute. | `systemctl start` exceeded its default timeout of 25 s in the emulated guest. | The guests set `SYSTEMD_BUS_TIMEOUT` to the 5 minutes of all other waits. |
 | `test_retry_after_enospc_does_not_apply_a_partial_block_twice`, whose setup failed in 7 of 8 runs. | It needed a small write to fit into a full cluster, and gateways now skip full nodes. | It uses the live limit, which admits only the mapped block. It fails if a retry gets a new cookie. |
+| `test_drain_ends_after_a_forced_removal_on_the_same_host`, in one of two runs of the suite. | It drains a new node that must be empty. [The repair of sources](unrepaired-sources.md) copies a fragment to that node if it joins before the next sweep. | The worker is stopped from the removal on. |

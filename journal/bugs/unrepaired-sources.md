@@ -41,7 +41,7 @@ although the chunk itself had been repaired after each failure.
 
 **Tests.** `RepairSourceTest` and `CompactionSourceTest`, whose reads hang without the fix.
 
-**Cost.** For such a chunk, one more fragment for each interim or lost one above three, for up to 7 days. The shard's leader scans its source table once a second.
+**Cost.** For such a chunk, one more fragment for each interim or lost one above three, for up to 7 days. The shard's leader scans its source table once a second. The drain of a node with such a copy waits for its release.
 
 **What remains.** Nothing is copied if no confirmed disk has space. A damaged fragment of a source is not noticed while its node runs. Originals that return after 7 days
 [cannot be covered with finite space](../losses-beyond-the-fault-model.md).

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <array>
 #include <mutex>
-#include <thread>
 #include <vector>
 
+#include "base/detached_thread.h"
 #include "base/prefetch.h"
 
 namespace caldera {
@@ -59,8 +59,8 @@ class BlockPool {
     const std::scoped_lock lock(mutex_);
     // The first access to a huge page can take 10 ms in a VM, so another thread makes it.
     if (++refill_count_ >= kMinRefillCount && free_blocks_.size() < kSlabBlockCount / 2 &&
-        !std::exchange(is_growing_, true)) {
-      std::thread(&BlockPool::add_slab, this).detach();
+        !is_growing_) {
+      is_growing_ = start_detached_thread([this] { add_slab(); }).has_value();
     }
     for (; cache_size_ < kTransferCount && !free_blocks_.empty(); free_blocks_.pop_back()) {
       cache_[cache_size_++] = free_blocks_.back();

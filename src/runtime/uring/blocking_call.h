@@ -4,9 +4,8 @@
 
 #include <atomic>
 #include <functional>
-#include <system_error>
-#include <thread>
 
+#include "base/detached_thread.h"
 #include "base/file_descriptor.h"
 #include "runtime/uring/ring.h"
 
@@ -25,14 +24,13 @@ Task<Result<T>> run_blocking_call(Ring& ring, std::move_only_function<Result<T>(
   if (!call->event.is_open()) {
     co_return make_system_error(errno, "create eventfd");
   }
-  try {
-    std::thread([call, function = std::move(function)]() mutable {
-      call->result = std::exchange(function, nullptr)();
-      call->is_finished = true;
-      ::eventfd_write(call->event.get_value(), 1);
-    }).detach();
-  } catch (const std::system_error& error) {
-    co_return make_system_error(error.code().value(), "create thread");
+  const Status status = start_detached_thread([call, function = std::move(function)]() mutable {
+    call->result = std::exchange(function, nullptr)();
+    call->is_finished = true;
+    ::eventfd_write(call->event.get_value(), 1);
+  });
+  if (!status) {
+    co_return std::unexpected(status.error());
   }
   do {
     co_await ring.wait_readable(call->event.get_value(), call);

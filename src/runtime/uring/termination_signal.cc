@@ -4,9 +4,9 @@
 #include <sys/eventfd.h>
 
 #include <csignal>
-#include <thread>
 
 #include "base/assert.h"
+#include "base/detached_thread.h"
 
 namespace caldera {
 
@@ -28,11 +28,12 @@ int get_termination_event() {
 std::stop_token get_termination_token() {
   static const std::stop_token token = [] {
     const std::stop_source source;
-    std::thread([source, event = get_termination_event()] {
+    const Status status = start_detached_thread([source, event = get_termination_event()] {
       for (pollfd entry{.fd = event, .events = POLLIN}; ::poll(&entry, 1, -1) <= 0;) {
       }
       source.request_stop();
-    }).detach();
+    });
+    CALDERA_ASSERT(status.has_value());
     return source.get_token();
   }();
   return token;

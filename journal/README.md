@@ -148,6 +148,8 @@ Commit 5e7745e8 combines the first part of the work on 0.4.0, so the commits tha
 - [The scale of 0.1.0, against its targets](scale-of-0.1.0.md)
 - [1,000 storage nodes and 40,000 volumes on one machine](scale-of-0.3.0.md)
 - [The scale of 0.4.0, and where its time goes](scale-of-0.4.0.md)
+- [The scale of 0.5.0, and where its time goes](scale-of-0.5.0.md)
+- [The cost of the fixes of 0.5.0](cost-of-the-fixes-of-0.5.0.md)
 - [Latency and hedging on 25 machines](separate-machines.md)
 - [Gaps that the peer and fault benchmarks found](peer-and-fault-gaps.md)
 

@@ -104,6 +104,50 @@ end of an open-loop load, here as simulated milliseconds of that load:
 | More concurrent destages | Not needed in the test. They are bounded by the buffer above the start pressure. |
 | Separate regions for the journal and for chunks | Not built. With 3% free, each freed extent is reused within about a second, whoever takes it. |
 
+## Result
+
+**The collapse is not removed.** Commit 5532576c, which also has the new cleaning policy and throttles, alternated with 0.4.0 (f1437d60) on one VM.
+Its host was busy in many runs, as the steal time shows. No read was wrong or unverified.
+
+| Main job, each run | 0.4.0 | 5532576c |
+|---|---|---|
+| Served operations a second | 50,045, 49,948, 49,997 | 50,013, 49,938, 50,013 |
+| Operations a second for each core | 11,753, 10,691, 11,336 | 11,529, 11,357, 11,645 |
+| Write p50, ms | 8.1, 14.2, 11.3 | 8.7, 8.9, 8.4 |
+| Write p99, ms | 27, 37, 61 | 42, 18, 27 |
+| Longest write, ms | 62, 157, 404 | 107, 73, 117 |
+| Read p50, ms | 2.9, 4.9, 3.9 | 2.7, 2.8, 2.7 |
+| Read p99, ms | 7.3, 14, 20 | 16, 8.5, 9.0 |
+| Disk bytes for each written byte | 2.59, 2.51, 2.54 | 2.61, 2.60, 2.62 |
+| Steal time, cores | 0.01, 0.24, 0.11 | 0.18, 0.00, 0.01 |
+
+The runs without steal time do not differ, so **the medians show no gain.** The last run continued with a second phase, from 150 to 210 s of load.
+It served the rate at 2.96 disk bytes for each written byte, but **its write p99 was 830 ms, and its longest write 2.1 s,** without steal time. Cleaning then copied
+100 MB/s, and log writes took up to 262 ms. So the main job itself reaches the device's limit in its steady state. It was not run for ten minutes.
+
+| One run each | Skew 0.6: 0.4.0 | 5532576c | Skew 0.8: 0.4.0 | 5532576c |
+|---|---|---|---|---|
+| Served operations a second | 32,641 | 43,001 | 46,109 | **33,231** |
+| Write p50, ms | 20,670 | 1,627 | 31 | 596 |
+| Write p99 and maximum, s | 62, 63 | 27, 27 | 12, 13 | **32, 33** |
+| Read p50, ms | 20,670 | 1,342 | 7.4 | 57 |
+| Operations a second for each core | 7,306 | 8,378 | 9,731 | 7,107 |
+| Disk bytes for each written byte | 4.17 | 3.77 | 3.37 | 3.72 |
+| Lowest free share | 0.9% | 1.5% | 1.2% | 2.4% |
+| Steal time, cores | 0.64 | 1.2 | 0.25 | 0.52 |
+| **Stages, in ms as p50 / p90 / p99:** waiting for a batch | 6.5 / 18 / 54 | 7.0 / 15 / 53 | 3.3 / 9.1 / 50 | 4.9 / 14 / 69 |
+| All 11 appends | 20 / 49 / 119 | 22 / 172 / 375 | 6.0 / 36 / 120 | 12 / 109 / 1,156 |
+| One log write of a node | 3.0 / 12 / 44 | 3.3 / 14 / 95 | 1.5 / 6.7 / 32 | 1.9 / 9.4 / 64 |
+| The commit | 17 / 44 / 121 | 15 / 71 / 330 | 5.7 / 26 / 109 | 7.7 / 37 / 274 |
+| A read's confirmation | 1.3 / 9.6 / 25 | 0.9 / 6.5 / 20 | 0.8 / 3.0 / 8.0 | 1.1 / 5.5 / 16 |
+| A compaction | 254 / 1,595 / 3,565 | 740 / 2,582 / 5,694 | 320 / 1,348 / 3,699 | 1,148 / 5,793 / 9,095 |
+| **Computing, in cores:** storage, gateway, metadata, worker | 2.0, 1.6, 0.5, 0.4 | 2.2, 1.7, 0.6, 0.7 | 2.0, 1.6, 0.7, 0.4 | 2.4, 1.3, 0.5, 0.5 |
+| **On disk:** each storage node's time in log writes | 65% | 79% | 69% | 66% |
+
+**Skew 0.8 got worse, here and in the earlier pair with the window from 2 ms.** The cause is not isolated. Both runs had a period with log writes of 2 s, in which
+the nodes wrote only 130 to 210 MB/s, and the nodes' CPU time for each operation rose to 50 and 71 us. The earlier one had 8,000 additional reads a second at the nodes.
+The candidates are the further batches, the larger window, hedged reads, and cleaning's reserve, which grows with the duration of its jobs.
+
 ## What stands in the way
 
 **Both loads need more bandwidth for scattered chunks than this device has.** Destaging alone writes 230 MB/s of them, where the replay

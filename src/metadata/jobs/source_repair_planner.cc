@@ -94,7 +94,9 @@ class SourceDiagnosis {
   // Whether `stripe` might tolerate at most one failure when the chunk needs it. The chunk needs it
   // only after 4 original disks have returned.
   bool is_degraded(const Chunk& stripe) const {
-    const FragmentMask lost = find_lost_fragments(stripe);
+    FragmentMask lost = find_lost_fragments(stripe);
+    // An old copy reports no fragment of a source. Without a failure, their copies cost too much.
+    lost |= lost == 0 ? 0 : find_fragments_on_substitutes(stripe);
     uint32_t original_count = 0;
     for (const uint32_t index : list_fragments(lost)) {
       original_count += select_fragments([&](uint32_t chunk_index) {

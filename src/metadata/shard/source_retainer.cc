@@ -37,15 +37,6 @@ proto::ReleaseSources::Item& add_item(proto::ReleaseSources& request, SourceTabl
   return item;
 }
 
-// Whether an edit can still reference a fragment of `chunk` that is not referenced yet.
-bool has_pending_edit(const ShardState& state, const Chunk& chunk) {
-  return select_fragments([&](uint32_t index) {
-           const FragmentId fragment = chunk.get_fragment_id(state.shard, index);
-           return !state.references.find_object(fragment) &&
-                  !state.is_past_watermark(fragment.object);
-         }) != 0;
-}
-
 bool is_up(const proto::StorageNodeInfo& info) { return info.is_up(); }
 
 bool is_confirmed(const proto::StorageNodeInfo& info) {

@@ -79,6 +79,14 @@ std::optional<ObjectId> find_source_object(const proto::Source& source, ShardId 
   return from_proto(source.has_chunk() ? source.chunk().id() : source.segment().id());
 }
 
+bool has_pending_edit(const ShardState& state, const Chunk& chunk) {
+  return select_fragments([&](uint32_t index) {
+           const FragmentId fragment = chunk.get_fragment_id(state.shard, index);
+           return !state.references.find_object(fragment) &&
+                  !state.is_past_watermark(fragment.object);
+         }) != 0;
+}
+
 Status SourceTable::retain_sources(const ShardState& state, const proto::ChunkSources& request) {
   RETURN_IF_ERROR(validate_record(request));
   proto::ChunkSources addition = request;
@@ -86,6 +94,14 @@ Status SourceTable::retain_sources(const ShardState& state, const proto::ChunkSo
     if (const std::optional<ObjectId> object = find_source_object(source, state.shard)) {
       RETURN_IF_ERROR(complete_source(state, *object, source));
     }
+  }
+  // A job that only adds a source names the present placement, and must not hide a repair's.
+  if (const proto::ChunkSources* const record =
+          records_.find({state.shard, from_proto(request.chunk().id())});
+      record != nullptr && request.chunk_shard() == state.shard.value &&
+      state.format_version >= kFormatVersion5 &&
+      !has_pending_edit(state, from_proto(request.chunk()).value())) {
+    *addition.mutable_chunk() = record->chunk();
   }
   add_sources(state.shard, addition);
   return {};

@@ -39,6 +39,9 @@ class SourceTable {
   size_t byte_count_ = 0;
 };
 
+// Whether an edit can still reference a fragment of `chunk` that is not referenced yet.
+bool has_pending_edit(const ShardState& state, const Chunk& chunk);
+
 // Returns the names and the nodes of the fragments of `source`, which is a segment or a chunk.
 Result<Chunk> parse_stripe(const proto::Source& source);
 

@@ -15,9 +15,13 @@ class SourceTableTest : public ShardMachineTest, public testing::WithParamInterf
 
   // Retains `source` for the chunk `sequence` of the writer.
   Result<proto::Empty> retain_source(uint64_t sequence, uint32_t block_count = 8) {
+    return retain_source(make_chunk({writer.session, sequence}), block_count);
+  }
+
+  Result<proto::Empty> retain_source(const Chunk& chunk, uint32_t block_count = 8) {
     proto::ChunkSources request;
     request.set_chunk_shard(kShard.value);
-    *request.mutable_chunk() = to_proto(make_chunk({writer.session, sequence}));
+    *request.mutable_chunk() = to_proto(chunk);
     proto::Source& message = *request.add_sources();
     message.set_shard(kShard.value);
     *message.mutable_chunk() = to_proto(source);
@@ -56,6 +60,19 @@ TEST_P(SourceTableTest, SourceIsGarbageOnlyAfterItsLastChunkReleasesIt) {
   EXPECT_TRUE(is_garbage(source.id));
   EXPECT_EQ(get_state().sources.get_byte_count(), 0);
 }
+
+using RepairedSourceTableTest = SourceTableTest;
+
+TEST_P(RepairedSourceTableTest, AddedSourceDoesNotHideAPendingRepair) {
+  Chunk repaired = source;
+  repaired.replace_fragment(0, source.placement[0], {writer.session, 10});
+  ASSERT_TRUE(retain_source(repaired));
+  ASSERT_TRUE(retain_source(source));
+  const proto::ChunkSources& record = get_state().sources.get_records().get({kShard, source.id});
+  EXPECT_TRUE(has_pending_edit(get_state(), from_proto(record.chunk()).value()));
+}
+
+INSTANTIATE_TEST_SUITE_P(Versions, RepairedSourceTableTest, testing::Values(kNewestFormatVersion));
 
 TEST_P(SourceTableTest, GarbageStaysGarbage) {
   unreference_source();

@@ -1,4 +1,6 @@
 // Retained sources protect data on interim disks through further faults, and when space runs out.
+#include <gtest/gtest-spi.h>
+
 #include "management/drain.h"
 #include "management/membership.h"
 #include "management/rebalance.h"
@@ -175,14 +177,20 @@ TEST_P(RepairSourceTest, ChunksSurviveTheDeathOfTheNodeWithTheCopy) {
 
 INSTANTIATE_TEST_SUITE_P(Disks, RepairSourceTest, testing::Values(Substitution{true, 12, 3}));
 
-using CompactionSourceTest = SourceRepairTest;
+class CompactionSourceTest : public SourceRepairTest {
+ protected:
+  // The sources and their chunks are on the first 11 nodes.
+  void retain_compaction_sources() {
+    crash_spare_nodes();
+    write_chunks("a");
+    run_on_old_copies();
+    discard_most_blocks("a");
+    ASSERT_GT(count_calls("retain_sources"), 0);
+  }
+};
 
 TEST_P(CompactionSourceTest, ChunksSurviveTheDeathOfFourNodesOfTheirSources) {
-  crash_spare_nodes();
-  write_chunks("a");
-  run_on_old_copies();
-  discard_most_blocks("a");
-  ASSERT_GT(count_calls("retain_sources"), 0);
+  retain_compaction_sources();
   for (size_t index = kFragmentCount; index < nodes.size(); ++index) {
     nodes[index]->process.restart();
     nodes[index - 4]->process.crash();
@@ -195,6 +203,66 @@ TEST_P(CompactionSourceTest, ChunksSurviveTheDeathOfFourNodesOfTheirSources) {
   worker.crash();
   return_disks();
   expect_intact("a");
+}
+
+// Nothing reports that a disk lacks the fragment of a source.
+TEST_P(CompactionSourceTest, ChunksSurviveThreeRollbacksAndTheDeathOfANodeOfTheirSources) {
+  std::vector<MonitoredDisk::Image> early_images;
+  for (size_t index = 4; index < 7; ++index) {
+    early_images.push_back(nodes[index]->monitored_disk->save_image());
+  }
+  retain_compaction_sources();
+  for (size_t index = 4; index < 7; ++index) {
+    nodes[index]->swap_disk(std::move(early_images[index - 4]));
+    simulator.run_for(25s);  // For the repair of the chunks.
+  }
+  for (Node* const node : nodes | std::views::drop(kFragmentCount)) {
+    node->process.restart();
+  }
+  nodes[7]->process.crash();
+  simulator.run_for(1min);
+  worker.crash();
+  return_disks();
+  expect_intact("a");
+}
+
+// A known issue: sources end with the unconfirmed period.
+TEST_P(CompactionSourceTest, ChunksSurviveALateReturnOfTheOriginalDisks) {
+  retain_compaction_sources();
+  simulator.run_for(kUnconfirmedPeriod + kProvisionalPeriod);
+  return_disks();
+
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(call_volume("a", nbd::Command::kRead, 0, kBlockCount).has_value()),
+      "call_volume");
+}
+
+// A known issue: a drain does not move the copies that make up for the failed nodes of a source.
+TEST_P(CompactionSourceTest, DrainFinishesBesideCopiesForDegradedSources) {
+  retain_compaction_sources();
+  for (size_t index = kFragmentCount; index < nodes.size(); ++index) {
+    nodes[index]->process.restart();
+  }
+  nodes[9]->process.crash();
+  nodes[10]->process.crash();
+  simulator.run_for(1min);
+  nodes[9]->process.restart();
+  nodes[10]->process.restart();
+  simulator.run_for(10s);
+  // These nodes were down when the sources were written.
+  NodeSelection selection;
+  for (const Node* const node : nodes | std::views::drop(kFragmentCount)) {
+    selection.names.push_back(node->get_name());
+  }
+  ASSERT_THAT(run(start_drain, selection), is_success());
+  simulator.run_for(1min);
+  size_t waiting_count = 0;
+  for (const auto drains = run(list_drains).value(); const DrainProgress& drain : drains) {
+    ASSERT_EQ(drain.fragment_count, 0);
+    waiting_count += drain.state == NodeState::kDraining ? 1 : 0;
+  }
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(waiting_count, 0), "waiting_count");
 }
 
 INSTANTIATE_TEST_SUITE_P(Disks, CompactionSourceTest, testing::Values(Substitution{false, 15, 4}));

@@ -1,9 +1,11 @@
 // Operations that last while their volume moves between shards, and the state that a move leaves.
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "cluster/disaster_recovery_fixture.h"
 #include "management/flatten.h"
+#include "management/metadata_groups.h"
 #include "management/shard_moves.h"
 #include "management/usage.h"
 
@@ -42,6 +44,109 @@ TEST_F(MovedVolumeTest, SnapshotsKeepSharingTheirBlocks) {
   move_to_other_shard();
   run_for(2min);
   EXPECT_EQ(execute(get_volume_info, kVolume).stored_bytes, 0);
+}
+
+// The snapshots form a tree, so some map blocks that a later one has never mapped.
+class SnapshotTreeTest : public MovedVolumeTest {
+ protected:
+  static constexpr uint32_t kSharedBlockCount = 128;
+  static constexpr uint32_t kSnapshotCount = 6;
+
+  void SetUp() override {
+    MovedVolumeTest::SetUp();
+    write_blocks(0, kSharedBlockCount, 'a');
+    std::string contents = std::string(kSharedBlockCount, 'a') + std::string(kSnapshotCount, 0);
+    for (uint32_t index = 0; index < kSnapshotCount; ++index) {
+      for (const uint32_t block : {index, kSharedBlockCount + index}) {
+        write_blocks(block, 1, contents[block] = static_cast<char>('b' + index));
+      }
+      create_snapshot(std::to_string(index));
+      snapshot_contents.push_back(contents);
+      execute(detach_volumes, {kVolume});
+      execute(roll_back_snapshot, {kVolume, std::to_string(index / 2)});
+      contents = snapshot_contents[index / 2];
+      client = &open_volume();
+    }
+    head_contents = contents;
+  }
+
+  void expect_contents(nbd::Client& reader, const std::string& contents) {
+    for (uint32_t block = 0; block < contents.size(); ++block) {
+      ASSERT_EQ(read_block(reader, block), make_block(contents[block])) << "block " << block;
+    }
+  }
+
+  void expect_all_contents() {
+    expect_contents(*client, head_contents);
+    for (uint32_t index = 0; index < kSnapshotCount; ++index) {
+      const auto attachments = execute(attach_snapshots, {{kVolume, std::to_string(index)}}, {});
+      expect_contents(connect(nbd::parse_uri(attachments.front().uri).value()),
+                      snapshot_contents[index]);
+    }
+  }
+
+  ShardId start_removal() {
+    const ShardId shard = execute(get_volume_info, kVolume).shard;
+    execute(remove_shard, shard);
+    return shard;
+  }
+
+  void finish_removal(ShardId shard) {
+    run_for(2min);
+    execute(wait_until_shard_empty, shard);
+    EXPECT_LT(execute(get_volume_info, kVolume).stored_bytes, 2 * kSharedBlockCount * kBlockSize);
+  }
+
+  std::vector<std::string> snapshot_contents;  // One character for each block.
+  std::string head_contents;
+};
+
+TEST_F(SnapshotTreeTest, EachRemovalCopiesTheSharedBlocksOnce) {
+  for (int count = 0; count < 3; ++count) {
+    finish_removal(start_removal());
+    execute(add_shards, 2);
+    EXPECT_EQ(execute(get_volume_info, kVolume).chain_depth, kSnapshotCount);
+  }
+  expect_all_contents();
+}
+
+TEST_F(SnapshotTreeTest, CancelledRemovalStopsItsFlattenings) {
+  get_process(NodeRole::kWorker).crash();
+  start_removal();
+  run_for(10s);
+  const VolumeInfo flattened = execute(get_volume_info, kVolume);
+  ASSERT_TRUE(flattened.is_flattening);
+  execute(add_shards, 2);
+  run_for(5s);
+  EXPECT_FALSE(execute(get_volume_info, kVolume).is_flattening);
+  get_process(NodeRole::kWorker).restart();
+  run_for(1min);
+  EXPECT_LT(execute(get_volume_info, kVolume).stored_bytes, kSharedBlockCount * kBlockSize / 2);
+  expect_all_contents();
+}
+
+TEST_F(SnapshotTreeTest, CancelledRemovalKeepsARequestedFlattening) {
+  get_process(NodeRole::kWorker).crash();
+  start_removal();
+  run_for(10s);
+  execute(start_flattening, {kVolume});
+  execute(add_shards, 2);
+  run_for(10s);
+  EXPECT_TRUE(execute(get_volume_info, kVolume).is_flattening);
+}
+
+TEST_F(SnapshotTreeTest, RemovalResumesAfterCancellationsAtAnyStep) {
+  for (Duration delay = 1s; delay < 4s; delay += 150ms) {
+    const ShardId shard = execute(get_volume_info, kVolume).shard;
+    execute(remove_shard, shard);
+    run_for(delay);
+    execute(add_shards, 2);
+    run_for(3s);
+  }
+  const ShardId shard = start_removal();
+  run_for(2min);
+  execute(wait_until_shard_empty, shard);
+  expect_all_contents();
 }
 
 TEST_F(MovedVolumeTest, WaitForAFlatteningFollowsTheVolume) {

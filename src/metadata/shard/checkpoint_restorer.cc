@@ -73,6 +73,7 @@ Status restore_map(ShardState& state, const records::MapRecord& record) {
                                          .block_count = record.block_count(),
                                          .range_block_count = header.range_block_count(),
                                          .pin_owner = VolumeId(record.pin_owner()),
+                                         .first_sibling = MapId(record.first_sibling()),
                                          .chain_depth = record.chain_depth(),
                                          .is_writable = header.is_writable(),
                                          .epoch = Epoch(header.epoch()),
@@ -92,6 +93,7 @@ Status restore_map(ShardState& state, const records::MapRecord& record) {
     map.flattening = {Version(record.flattening().version()),
                       record.flattening().next_range_index(),
                       record.flattening().next_block_offset()};
+    map.flattening->removed_shard = ShardId(record.flattening().removed_shard());
     if (record.flattening().has_base()) {
       map.flattening->base = from_proto(record.flattening().base());
     }

@@ -72,6 +72,7 @@ CheckpointRecord make_record(MapId /*id*/, const MapState& map) {
   output.set_block_count(map.block_count);
   output.set_pin_owner(map.pin_owner.value);
   output.set_severed_parent_map(map.severed_parent_map.value);
+  output.set_first_sibling(map.first_sibling.value);
   output.set_holder(map.holder.value);
   output.set_release_count(map.release_count);
   output.set_chain_depth(map.chain_depth);
@@ -82,6 +83,7 @@ CheckpointRecord make_record(MapId /*id*/, const MapState& map) {
     output.mutable_flattening()->set_version(map.flattening->version.value);
     output.mutable_flattening()->set_next_range_index(map.flattening->next_range_index);
     output.mutable_flattening()->set_next_block_offset(map.flattening->next_block_offset);
+    output.mutable_flattening()->set_removed_shard(map.flattening->removed_shard.value);
     if (map.flattening->base) {
       *output.mutable_flattening()->mutable_base() = to_proto(*map.flattening->base);
     }

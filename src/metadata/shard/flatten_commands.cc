@@ -11,6 +11,22 @@ Status flatten_volume(ShardState& state, const proto::Target& target) {
   return {};
 }
 
+void cancel_removal_flattenings(ShardState& state, ShardId removed_shard) {
+  std::vector<MapId> maps;
+  for (const auto& [id, map] : state.maps) {
+    if (map->flattening && map->flattening->removed_shard == removed_shard &&
+        removed_shard != ShardId()) {
+      maps.push_back(id);
+    }
+  }
+  for (const MapId id : maps) {
+    // An earlier cancellation may have released the map.
+    if (const MapState* const map = state.maps.find(id); map != nullptr && map->flattening) {
+      cancel_flattening(state, id);
+    }
+  }
+}
+
 Result<NewRun> claim_inherited_run(const ShardState& state, const MapState& map,
                                    const proto::FlattenRequest& request) {
   const proto::Range& range = request.addition();
@@ -90,14 +106,19 @@ Result<proto::Empty> flatten_maps(ShardState& state, const proto::FlattenMapsReq
 
 Result<proto::Empty> flatten_children(ShardState& state,
                                       const proto::shard_log::FlattenChildrenRequest& request) {
+  const ShardId parent_shard(request.parent_shard());
+  if (request.is_cancellation()) {
+    cancel_removal_flattenings(state, parent_shard);
+    return proto::Empty();
+  }
   std::set<MapId> children;
   for (const auto& [id, map] : state.maps) {
-    if (map->parent && map->parent->shard.value == request.parent_shard() &&
-        !map->parent->is_severed()) {
+    if (map->parent && map->parent->shard == parent_shard && !map->parent->is_severed()) {
       children.insert(id);
     }
   }
-  start_flattenings(state, children);
+  start_flattenings(state, children,
+                    state.format_version >= kFormatVersion5 ? parent_shard : ShardId());
   return proto::Empty();
 }
 

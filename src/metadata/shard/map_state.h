@@ -60,6 +60,7 @@ struct Flattening {
   uint64_t next_block_offset = 0;  // Within that range.
   // For a partial flattening: a version of an ancestor that becomes the parent. It is retained.
   std::optional<MapReference> base;
+  ShardId removed_shard;  // If not 0, only the removal of that shard needs the flattening.
 };
 
 struct MapState {
@@ -69,6 +70,7 @@ struct MapState {
   std::optional<MapReference> parent;
   VolumeId pin_owner;        // After a clone or a move: the name of its pin on `parent`, or 0.
   MapId severed_parent_map;  // The former `parent->map` of a severed parent, if known. Otherwise 0.
+  MapId first_sibling;       // After a move from format version 5 on: the first map of its import.
   // An upper bound for the number of ancestors, once the flattenings in progress have ended. It
   // omits those from proto::shard_log::ResizeRanges.
   uint32_t chain_depth = 0;

@@ -2,8 +2,10 @@
 // versions that are in use. The destination continues in children of those versions, as in a clone.
 #include <algorithm>
 #include <cstdint>
+#include <iterator>
 #include <map>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <utility>
 #include <vector>
@@ -169,16 +171,32 @@ class VolumeExport {
     }
   }
 
+  // The destination flattens each map against its predecessor. A key may be repeated.
+  std::vector<Key> list_ordered_keys() const {
+    std::vector<Key> keys;
+    if (state_.format_version < kFormatVersion5) {
+      std::ranges::copy(std::views::keys(maps_), std::back_inserter(keys));
+      std::ranges::sort(keys, {}, [&](const Key& key) {
+        return std::pair(from_proto(maps_.at(key).parent()), key);
+      });
+      return keys;
+    }
+    const Key head = make_key(volume_.map, state_.maps.get(volume_.map).version);
+    for (const SnapshotState& snapshot : volume_.snapshots) {
+      keys.push_back(make_key(snapshot.map, snapshot.version));
+    }
+    std::erase(keys, head);
+    keys.push_back(head);
+    return keys;
+  }
+
   // Returns the index of each map.
   std::map<Key, uint64_t> write_maps() {
-    std::multimap<MapReference, Key> keys_by_parent;
-    for (const auto& [key, map] : maps_) {
-      keys_by_parent.emplace(from_proto(map.parent()), key);
-    }
     std::map<Key, uint64_t> indexes;
-    for (const auto& [parent, key] : keys_by_parent) {
-      indexes[key] = move_.exported().maps_size();
-      *move_.mutable_exported()->add_maps() = maps_.at(key);
+    for (const Key& key : list_ordered_keys()) {
+      if (indexes.emplace(key, move_.exported().maps_size()).second) {
+        *move_.mutable_exported()->add_maps() = maps_.at(key);
+      }
     }
     return indexes;
   }
@@ -247,6 +265,7 @@ MapId import_maps(ShardState& state, const records::MovedVolume& moved) {
              .range_block_count = map.range_block_count(),
              .parent = map.has_parent() ? std::optional(from_proto(map.parent())) : std::nullopt,
              .pin_owner = VolumeId(map.pin_owner()),
+             .first_sibling = state.format_version >= kFormatVersion5 ? first_id : MapId(),
              .chain_depth = map.chain_depth(),
              .is_writable = id == first_id + moved.volume().map(),
              .epoch = Epoch(map.epoch()),

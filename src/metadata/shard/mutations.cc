@@ -110,15 +110,29 @@ void cancel_unneeded_flattening(ShardState& state, MapState& map) {
   }
 }
 
-void begin_flattening(ShardState& state, MapState& map, std::optional<MapReference> base) {
+void begin_flattening(ShardState& state, MapState& map, std::optional<MapReference> base,
+                      ShardId removed_shard = {}) {
   const auto& retained = map.retained_versions;
   const Version version = retained.empty() ? map.version : retained.begin()->first;
-  map.flattening = Flattening{.version = version, .base = base};
+  map.flattening = Flattening{.version = version, .base = base, .removed_shard = removed_shard};
   retain_version(state, map.id, version);
 }
 
-// Returns the map that a move has created for the preceding snapshot, if both still inherit from
-// the same map. The sibling has no entries, so it maps no block that `map` has never mapped.
+// Whether one move has created both maps, which have parents. A flattening writes zero entries for
+// the blocks that only its base maps, so the parents may differ, but it ends at `map.block_count`.
+bool are_siblings(const MapState& older, const MapState& map) {
+  if (older.first_sibling != map.first_sibling) {
+    return false;
+  }
+  const MapReference& older_parent = older.parent.value();
+  const MapReference& parent = map.parent.value();
+  return map.first_sibling != MapId()
+             ? older.block_count <= map.block_count && !older_parent.is_severed()
+             : older_parent.shard == parent.shard && older_parent.map == parent.map &&
+                   older_parent < parent;
+}
+
+// Returns the map that a move has created for the preceding snapshot, if neither is flattened.
 const MapState* find_older_sibling(const ShardState& state, const MapState& map) {
   if (!map.parent || !is_qualified_identifier(map.pin_owner.value)) {
     return nullptr;
@@ -128,8 +142,7 @@ const MapState* find_older_sibling(const ShardState& state, const MapState& map)
     older = state.maps.find(MapId(id - 1));
   }
   const bool is_sibling = older != nullptr && is_qualified_identifier(older->pin_owner.value) &&
-                          older->parent && older->parent->shard == map.parent->shard &&
-                          older->parent->map == map.parent->map && *older->parent < *map.parent;
+                          older->parent && are_siblings(*older, map);
   return is_sibling && !map.parent->is_severed() && !older->is_writable && !older->flattening &&
                  older->has_no_entries() && older->retained_versions.contains(older->version)
              ? older
@@ -138,15 +151,20 @@ const MapState* find_older_sibling(const ShardState& state, const MapState& map)
 
 // Copies only the difference from the older sibling, if there is one. That is flattened next,
 // because its copies would count as differences.
-void start_shared_flattening(ShardState& state, MapId map) {
-  const MapState* const base = find_older_sibling(state, state.maps.get(map));
-  if (base == nullptr || state.maps.get(map).flattening) {
-    start_flattening(state, map);
-    return;
+void start_shared_flattening(ShardState& state, MapId id, ShardId removed_shard) {
+  const MapState& map = state.maps.get(id);
+  if (const MapState* const base = find_older_sibling(state, map);
+      base != nullptr && !map.flattening) {
+    const MapReference reference{state.shard, base->id, base->version};
+    retain_version(state, reference.map, reference.version);
+    begin_flattening(state, modify_map(state, id), reference, removed_shard);
+  } else if (map.parent && !map.flattening &&
+             (removed_shard != ShardId() || map.first_sibling != MapId())) {
+    // The depth falls only at the end, which a cancellation may prevent, and then in the siblings.
+    begin_flattening(state, modify_map(state, id), std::nullopt, removed_shard);
+  } else if (!map.flattening || map.flattening->base) {
+    start_flattening(state, id);
   }
-  const MapReference reference{state.shard, base->id, base->version};
-  retain_version(state, reference.map, reference.version);
-  begin_flattening(state, modify_map(state, map), reference);
 }
 
 // Whether `map` will inherit from `ancestor` within this shard, once full flattenings have ended.
@@ -272,12 +290,16 @@ void retain_parent_version(ShardState& state, MapId map, Version version) {
 
 void start_flattening(ShardState& state, MapId map) {
   MapState& modified = modify_map(state, map);
-  if (!modified.parent || (modified.flattening && !modified.flattening->base)) {
+  if (!modified.parent) {
     return;
   }
   modified.chain_depth = 0;
   if (!modified.flattening) {
     begin_flattening(state, modified, std::nullopt);
+    return;
+  }
+  if (!modified.flattening->base) {
+    modified.flattening->removed_shard = ShardId();
     return;
   }
   // What the partial flattening has copied stays valid.
@@ -303,21 +325,39 @@ void start_partial_flattening(ShardState& state, MapId map, const MapReference& 
   }
 }
 
-void start_flattenings(ShardState& state, const std::set<MapId>& maps) {
+void start_flattenings(ShardState& state, const std::set<MapId>& maps, ShardId removed_shard) {
   std::set<MapId> bases;
   for (const MapId id : maps) {
-    if (const MapState* const base = find_older_sibling(state, state.maps.get(id))) {
-      bases.insert(base->id);
+    // The flattenings continue through the siblings that `maps` omits.
+    const MapState* base = find_older_sibling(state, state.maps.get(id));
+    while (base != nullptr && bases.insert(base->id).second && base->first_sibling != MapId()) {
+      base = find_older_sibling(state, *base);
     }
   }
   for (const MapId id : maps) {
     // The end of another flattening may have dropped a map.
     const MapState* const map = state.maps.find(id);
-    if (map != nullptr && !map->is_unused() && !bases.contains(id) &&
+    if (map == nullptr) {
+      continue;
+    }
+    if (!map->is_unused() && !bases.contains(id) &&
         !(map->flattening && is_qualified_identifier(map->pin_owner.value))) {
-      start_shared_flattening(state, id);
+      start_shared_flattening(state, id, removed_shard);
+    }
+    if (const MapState* const started = state.maps.find(id);
+        started != nullptr && started->flattening && removed_shard == ShardId()) {
+      modify_map(state, id).flattening.value().removed_shard = ShardId();
     }
   }
+}
+
+void cancel_flattening(ShardState& state, MapId map) {
+  const Flattening flattening =
+      std::exchange(modify_map(state, map).flattening, std::nullopt).value();
+  if (flattening.base) {
+    release_version(state, flattening.base->map, flattening.base->version);
+  }
+  release_version(state, map, flattening.version);
 }
 
 bool can_advance_flattening_version(const MapState& map) {
@@ -363,9 +403,12 @@ void finish_flattening(ShardState& state, MapId map) {
       set_chain_depth(state, map, base.chain_depth + 1);
     }
   }
+  if (!flattening.base) {
+    set_chain_depth(state, map, 0);
+  }
   drop_unused_maps(state, former_parent);
   if (has_sibling_base) {
-    start_flattenings(state, {flattening.base.value().map});
+    start_flattenings(state, {flattening.base.value().map}, flattening.removed_shard);
   }
 }
 

@@ -39,8 +39,12 @@ void retain_parent_version(ShardState& state, MapId map, Version version);
 // flattening.
 void start_flattening(ShardState& state, MapId map);
 
-// As start_flattening(), but the snapshots of a moved volume keep sharing their blocks.
-void start_flattenings(ShardState& state, const std::set<MapId>& maps);
+// As start_flattening(), but the snapshots of a moved volume keep sharing their blocks. See
+// Flattening for `removed_shard`.
+void start_flattenings(ShardState& state, const std::set<MapId>& maps, ShardId removed_shard = {});
+
+// Ends the flattening of `map`, which keeps its parent and the blocks that were copied.
+void cancel_flattening(ShardState& state, MapId map);
 
 // Has no effect unless `map` is not being flattened, and inherits from `base` through a parent of
 // its own volume. `base` must still be retained.

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "metadata/recovery/confirmed_format.h"
 #include "metadata/shard/range_sizing.h"
+#include "metadata/shard/removal_watcher.h"
 #include "protocol/volume_methods.h"
 
 namespace caldera {
@@ -85,6 +86,7 @@ ShardLeader::ShardLeader(ShardReplica& replica, ClusterClient& cluster, const Sh
   tasks_.spawn(run_pager_loop());
   tasks_.spawn(run_unpin_loop());
   tasks_.spawn(narrow_full_ranges(replica, cluster, options));
+  tasks_.spawn(watch_shard_removals(replica, cluster));
 }
 
 ShardLeader::~ShardLeader() { replica_.set_observer(nullptr); }

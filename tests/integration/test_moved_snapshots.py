@@ -4,7 +4,6 @@ import pytest
 
 from harness.client import BLOCK_SIZE, ModelClient
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import wait_until
 
@@ -44,18 +43,43 @@ def check_single_copy(cluster, *command):
     initial_bytes = get_total_usage(cluster)["used_bytes"]
     cluster.run(*command, "--wait")
     added_bytes = get_total_usage(cluster)["used_bytes"] - initial_bytes
-    check_promise(added_bytes <= 1.5 * DATA_SIZE, f"{added_bytes} bytes were added for {DATA_SIZE}")
+    assert added_bytes <= 1.5 * DATA_SIZE
 
 
-@expect_failure("snapshots with a rollback between them are no siblings", is_strict=True)
 def test_shard_removal_after_rollbacks_copies_the_data_once(cluster):
     create_snapshots(cluster, lambda name: cluster.run("snapshot", "rollback", name, "--yes"))
 
     check_single_copy(cluster, "metadata", "remove-shard", get_shard(cluster, "vm"))
 
 
-@expect_failure("snapshots with a move between them are no siblings", is_strict=True)
 def test_flattening_after_moves_copies_the_data_once(cluster):
     create_snapshots(cluster, lambda _name: move_to_next_shard(cluster, "vm"))
 
     check_single_copy(cluster, "volume", "flatten", "vm")
+
+
+def test_snapshots_share_their_blocks_after_a_second_removal(cluster):
+    volume = ModelClient(cluster.create_attached_volume("vm", MIB))
+    volume.fill()
+    for index in range(4):
+        cluster.run("snapshot", "create", f"vm@{index}")
+        volume.write_at(index * BLOCK_SIZE, BLOCK_SIZE)
+    for _ in range(2):
+        cluster.run("metadata", "remove-shard", get_shard(cluster, "vm"), "--wait")
+    volume.verify()
+
+    assert cluster.run_json("volume", "info", "vm")["stored_bytes"] < 2 * MIB
+
+
+def test_cancelled_removal_stops_its_flattenings(cluster):
+    def is_flattening() -> bool:
+        return cluster.run_json("volume", "info", "vm")["flattening"]
+
+    ModelClient(cluster.create_attached_volume("vm", MIB)).fill()
+    cluster.kill_nodes("worker-0")  # No flattening finishes.
+    cluster.run("metadata", "remove-shard", get_shard(cluster, "vm"))
+    wait_until(is_flattening, "vm is flattening")
+
+    cluster.run("metadata", "add-shards", "--total", SHARD_COUNT)
+
+    wait_until(lambda: not is_flattening(), "the flattening has ended")

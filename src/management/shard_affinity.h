@@ -4,12 +4,10 @@
 
 #include <algorithm>
 
+#include "protocol/gateway_pairing.h"
 #include "protocol/identifiers.h"
 
 namespace caldera::management {
-
-// The volumes of one shard are spread over at least this many gateways, if they exist.
-inline constexpr size_t kMinGatewaysPerShard = 4;
 
 // Gateways `first_index` to `first_index + count - 1`, modulo the gateway count.
 struct GatewayRange {

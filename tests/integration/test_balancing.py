@@ -24,7 +24,7 @@ def get_shards(cluster: Cluster) -> dict[str, int]:
 def test_active_volumes_of_a_gateway_join_the_pinned_one(
         start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(**SMALL_CLUSTER | {"shards": 5})
-    configure_balancer(cluster, balance_shards=1)
+    configure_balancer(cluster)
     names = ["a", "b", "c", "pinned", "idle"]
     cluster.run("volume", "create", *names, "--size", "1M")
     for shard, name in enumerate(names, 1):
@@ -40,9 +40,10 @@ def test_active_volumes_of_a_gateway_join_the_pinned_one(
     idle_volume.verify()
 
 
-def test_volumes_stay_in_their_shards_by_default(start_cluster: Callable[..., Cluster]) -> None:
+def test_volumes_stay_in_their_shards_if_that_balancing_is_off(
+        start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(**SMALL_CLUSTER | {"shards": 3})
-    configure_balancer(cluster)
+    configure_balancer(cluster, balance_shards=0)
     shards = {"a": 1, "b": 2, "c": 3}
     cluster.run("volume", "create", *shards, "--size", "1M")
     for name, shard in shards.items():
@@ -69,6 +70,21 @@ def test_hot_gateway_gives_up_only_a_volume_with_a_relay(
     assert find_holder(cluster, "direct") == "gateway-0"
     for volume in relayed, direct:
         assert volume.client.read_all() == volume.contents
+
+
+def test_gateway_cooldown_outlasts_a_leader_change(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
+    configure_balancer(cluster, hot_iops=20)
+    cluster.run("volume", "create", "relayed", "direct", "--size", "1M")
+    direct = ModelClient(cluster.attach("direct", "--gateway", "gateway-0"))
+    relayed = ModelClient(attach_through_relay(cluster, "relayed", "--gateway", "gateway-0"))
+
+    with repeat_in_background(lambda: (relayed.write_at(0, 4096), time.sleep(0.2))):
+        with repeat_in_background(lambda: direct.client.read(0, 4096)):
+            wait_until(lambda: find_holder(cluster, "relayed") == "gateway-1", "the volume moves")
+        reconfigure_nodes(cluster, cluster.run_json("metadata", "groups")[0]["leader"])
+        time.sleep(12)  # Twice the samples that a move needs.
+        assert find_holder(cluster, "relayed") == "gateway-1"
 
 
 def test_hot_gateway_keeps_a_volume_while_a_reader_has_no_relay(

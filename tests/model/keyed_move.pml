@@ -2,7 +2,7 @@
 //
 // Each of these macros disables one rule, and must produce a counterexample:
 //   NO_REQUEST_SHARD      an attempt starts at the volume's present shard
-//   NO_EXPIRY             an attempt starts at the previous shard after any number of moves
+//   NO_SHARD_HISTORY      an attempt starts at the previous shard after any number of moves
 //   NO_RECORDED_REDIRECT  a recorded refusal names the shard that has the volume now
 //   NO_REPETITION_CHECK   the first attempt replaces the key's prefix although another has begun
 //
@@ -16,7 +16,8 @@
 #define APPLIED 254
 #define RESULT(shard) results[(shard) * (MAX_MOVE_COUNT + 1) + request_counts[shard]]
 
-byte location, previous_shard, move_count, apply_count;
+byte location, move_count, apply_count;
+byte previous_shards[MAX_MOVE_COUNT];  // Before each move.
 byte key_move_count;  // `move_count` at the request index of the key's prefix.
 bool is_repeated;
 byte destinations[SHARD_COUNT];                             // Of each shard's last export.
@@ -29,9 +30,9 @@ end_moves:
   :: atomic {
       move_count < MAX_MOVE_COUNT;
       if :: offset = 1 :: offset = 2 fi;
-      previous_shard = location;
+      previous_shards[move_count] = location;
       location = (location + offset) % SHARD_COUNT;
-      destinations[previous_shard] = location;
+      destinations[previous_shards[move_count]] = location;
       destinations[location] = location;
       move_count++;
       offset = 0
@@ -54,11 +55,12 @@ record_attempt:
 #else
     if
     :: move_count == start_move_count -> shard = location
-#ifdef NO_EXPIRY
-    :: else -> shard = previous_shard
+#ifdef NO_SHARD_HISTORY
+    :: else -> shard = previous_shards[move_count - 1]
 #else
-    :: move_count == start_move_count + 1 -> shard = previous_shard
-    :: else -> goto expired
+    :: move_count > start_move_count -> shard = previous_shards[start_move_count]
+    // The directory drops the shard if the key was recorded after the second move.
+    :: move_count > start_move_count + 1 -> goto expired
 #endif
     fi
 #endif

@@ -8,13 +8,16 @@
 #include <set>
 #include <span>
 #include <string>
+#include <tuple>
 #include <vector>
+
+#include "protocol/gateway_pairing.h"
 
 namespace caldera {
 namespace {
 
-// A second shard costs a gateway less than the moves would.
-constexpr size_t kMaxShardsPerGateway = 2;
+// Up to this multiple of its default number of shards costs a gateway less than the moves would.
+constexpr size_t kMaxShardCountFactor = 2;
 
 // A less active volume is in too few batches to add messages.
 constexpr double kMinActiveIops = 0.2;
@@ -38,15 +41,21 @@ struct Share {
 
 class ShardPlanner {
  public:
-  ShardPlanner(std::span<const OpenVolumeLoad> volumes, std::span<const ShardId> shards)
-      : shards_(shards) {
+  ShardPlanner(std::span<const OpenVolumeLoad> volumes, std::span<const ShardId> shards,
+               size_t gateway_count)
+      : shards_(shards),
+        default_shard_count_(std::clamp<size_t>(gateway_count, 1, kMinGatewaysPerShard)) {
     for (const OpenVolumeLoad& volume : volumes) {
       if (volume.iops < kMinActiveIops || std::ranges::count(shards, volume.shard) == 0) {
         continue;
       }
+      shard_iops_[volume.shard] += volume.iops;
+      // Otherwise the failover of a rack's gateways would move the volumes of all others.
+      if (volume.may_return_home) {
+        continue;
+      }
       Share& share = shares_[volume.holder][volume.shard];
       share.iops += volume.iops;
-      shard_iops_[volume.shard] += volume.iops;
       share.has_fixed_volume |= !volume.may_change_shard;
       if (volume.may_change_shard) {
         share.movable_names.push_back(volume.name);
@@ -81,30 +90,37 @@ class ShardPlanner {
     share.movable_names.clear();
   }
 
-  // Prefers a shard that the gateway cannot leave, and then one that it uses more than others do.
+  // Keeps the shards that the gateway cannot leave, and then those that it uses more than others
+  // do.
   void gather_volumes(Shares& shares) {
     double total_iops = 0;
+    std::vector<ShardId> ranked_shards;
     for (const auto& [shard, share] : shares) {
       total_iops += share.iops;
+      ranked_shards.push_back(shard);
     }
-    if (shares.size() <= kMaxShardsPerGateway || total_iops < kMinGatewayIops) {
+    if (shares.size() <= kMaxShardCountFactor * default_shard_count_ ||
+        total_iops < kMinGatewayIops) {
       return;
     }
-    const ShardId destination =
-        std::ranges::min_element(shares, {}, [&](const auto& entry) {
-          const auto& [shard, share] = entry;
-          return std::pair(!share.has_fixed_volume, shard_iops_[shard] - 2 * share.iops);
-        })->first;
+    std::ranges::sort(ranked_shards, {}, [&](ShardId shard) {
+      const Share& share = shares.at(shard);
+      return std::tuple(!share.has_fixed_volume, shard_iops_[shard] - 2 * share.iops, shard);
+    });
+    const auto kept_shards = std::span(ranked_shards).first(default_shard_count_);
     for (auto& [shard, share] : shares) {
-      if (shard != destination && !share.has_fixed_volume) {
-        move_share(shard, share, destination);
+      if (std::ranges::count(kept_shards, shard) == 0 && !share.has_fixed_volume) {
+        move_share(shard, share, find_least_loaded_shard(kept_shards));
       }
     }
   }
 
+  ShardId find_least_loaded_shard(std::span<const ShardId> shards) {
+    return std::ranges::min(shards, {}, [&](ShardId shard) { return shard_iops_[shard]; });
+  }
+
   void relieve_shard(ShardId source) {
-    const ShardId destination =
-        std::ranges::min(shards_, {}, [&](ShardId shard) { return shard_iops_[shard]; });
+    const ShardId destination = find_least_loaded_shard(shards_);
     const double ideal_iops = (shard_iops_[source] - shard_iops_[destination]) / 2;
     Share* best = nullptr;
     size_t gateway_count = 0;
@@ -128,6 +144,7 @@ class ShardPlanner {
   }
 
   std::span<const ShardId> shards_;
+  size_t default_shard_count_;
   std::map<std::string, Shares> shares_;  // By gateway.
   std::map<ShardId, double> shard_iops_;
   ShardMoves moves_;
@@ -136,8 +153,9 @@ class ShardPlanner {
 }  // namespace
 
 ShardMoves plan_shard_moves(std::span<const OpenVolumeLoad> volumes,
-                            std::span<const ShardId> shards, double hot_iops) {
-  return ShardPlanner(volumes, shards).plan_moves(hot_iops);
+                            std::span<const ShardId> shards, size_t gateway_count,
+                            double hot_iops) {
+  return ShardPlanner(volumes, shards, gateway_count).plan_moves(hot_iops);
 }
 
 GatewayMoves plan_gateway_moves(std::span<const OpenVolumeLoad> volumes,

@@ -55,11 +55,8 @@ struct ClusterOptions {
 
   // How often the balancer samples the gateways. 0 turns it off. It acts on 5 samples.
   Duration balance_interval = 5s;
-  // Whether it also moves volumes between shards. That cuts the messages of a gateway whose volumes
-  // are in 16 shards to a third. It is off because each move costs up to a copy of the volume, and
-  // ties the volume to a second shard until then. Turn it on where gateways have busy volumes in
-  // many shards, and half of the space is free. See journal/bugs/unreserved-move.md.
-  bool balances_shards = false;
+  // Whether it also moves volumes between shards. See journal/bugs/unreserved-move.md.
+  bool balances_shards = true;
   // The requests per second above which it relieves a shard or a gateway.
   uint32_t hot_iops = 20'000;
 

@@ -240,7 +240,7 @@ Status ClusterState::dispatch_command(uint64_t index, const Command& command) {
       directory.abort_operation(command.abort_operation());
       return {};
     case Command::kFinishOperation:
-      directory.finish_operation(command.finish_operation(), format_version);
+      directory.finish_operation(command.finish_operation(), format_version, idempotency_keys);
       return {};
     case Command::kRecordAttempt:
       return record_attempt(*this, command.record_attempt());

@@ -94,10 +94,12 @@ class ClusterCheckpoint final : public raft::Checkpoint {
                           volume.set_group_index(group.request_index);
                           volume.set_name_index(entry.second.name_index);
                           volume.set_is_pinned(entry.second.is_pinned);
-                          const MoveHistory& moves = entry.second.moves;
-                          volume.set_move_index(moves.index);
-                          volume.set_previous_move_index(moves.previous_index);
-                          volume.set_previous_shard(moves.previous_shard.value);
+                          for (const ShardInterval& interval : entry.second.previous_shards) {
+                            Piece::ShardInterval& added = *volume.add_previous_shards();
+                            added.set_begin_index(interval.begin_index);
+                            added.set_end_index(interval.end_index);
+                            added.set_shard(interval.shard.value);
+                          }
                           *volume.mutable_location() = to_proto(entry.second);
                         }) ||
            take_records(lost_members_, kRecordsPerPiece,

@@ -1,8 +1,19 @@
 #include "metadata/cluster/idempotency_table.h"
 
 #include "protocol/idempotency_methods.h"
+#include "protocol/request_id.h"
 
 namespace caldera {
+
+std::vector<uint64_t> IdempotencyTable::list_unanswered_request_indexes() const {
+  std::vector<uint64_t> indexes;
+  for (const proto::IdempotencyRecord& record : get_records()) {
+    if (!record.has_response()) {
+      indexes.push_back(get_request_index(record.first_attempt()));
+    }
+  }
+  return indexes;
+}
 
 std::string IdempotencyTable::select_record_key(const proto::RecordAttemptRequest& request,
                                                 FormatVersion version) const {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <string>
+#include <vector>
 
 #include "base/format_version.h"
 #include "base/result.h"
@@ -22,6 +23,9 @@ class IdempotencyTable {
   const proto::IdempotencyRecord* find_record(const std::string& key) const {
     return records_.find(key);
   }
+
+  // Returns the request indexes of the keys without a response, whose operations may be repeated.
+  std::vector<uint64_t> list_unanswered_request_indexes() const;
 
   // Returns the key under which the record of `request` is or will be stored.
   std::string select_record_key(const proto::RecordAttemptRequest& request,

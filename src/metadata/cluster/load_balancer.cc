@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <utility>
@@ -39,7 +40,7 @@ constexpr size_t kMaxConcurrentCallCount = 16;
 // A volume in one gateway process.
 struct VolumeHistory {
   VolumeId volume;
-  std::string name;
+  std::string name;  // The gateway reports the one at its open.
   uint64_t request_count = 0;
   std::deque<double> rates;      // Oldest first.
   bool has_only_relays = false;  // A client without a relay may be unable to reconnect.
@@ -68,7 +69,12 @@ class LoadBalancer {
 
   Task<> run_round() {
     co_await sample_gateways();
-    for (auto* const cooldowns : {&shard_cooldowns_, &gateway_cooldowns_}) {
+    update_names();
+    if (!first_round_time_) {
+      first_round_time_ = get_time();
+      assume_previous_cooldowns();
+    }
+    for (auto* const cooldowns : {&shard_cooldowns_, &gateway_cooldowns_, &assumed_cooldowns_}) {
       std::erase_if(*cooldowns, [](const auto& entry) { return entry.second <= get_time(); });
     }
     if (context_.get_state().history.is_reclamation_suspended()) {
@@ -83,9 +89,11 @@ class LoadBalancer {
       co_await move_between_gateways(moves);
       co_return;
     }
-    if (context_.options.balances_shards) {
-      const ShardMoves moves =
-          plan_shard_moves(loads, list_active_shards(context_.get_state()), hot_iops);
+    // Before version 5, a move loses some state that names the volume's shard.
+    if (context_.options.balances_shards &&
+        context_.get_state().format_version >= kFormatVersion5) {
+      const ShardMoves moves = plan_shard_moves(loads, list_active_shards(context_.get_state()),
+                                                gateway_count_, hot_iops);
       co_await move_between_shards(moves);
     }
   }
@@ -93,10 +101,12 @@ class LoadBalancer {
  private:
   Task<> sample_gateways() {
     std::map<std::string, GatewayHistory> previous = std::exchange(gateways_, {});
+    gateway_count_ = 0;
     TaskScope calls;
     for (const auto& [key, service] : context_.get_state().nodes.get_services()) {
       if (const auto address = parse_address(service.rpc_address());
           address && service.role() == proto::ServiceHeartbeatRequest::ROLE_GATEWAY) {
+        ++gateway_count_;
         GatewayHistory& history = previous[service.name()];
         history.group = get_failover_group(service);
         history.nbd_address = service.nbd_address();
@@ -132,8 +142,10 @@ class LoadBalancer {
         current.rates.push_back(static_cast<double>(request_count - current.request_count) /
                                 seconds);
       }
+      if (current.name.empty()) {
+        current.name = volume.name();
+      }
       current.volume = VolumeId(volume.volume());
-      current.name = volume.name();
       current.request_count = request_count;
       current.has_only_relays = volume.has_only_relays();
       if (current.rates.size() > kSampleCount) {
@@ -142,7 +154,37 @@ class LoadBalancer {
     }
   }
 
-  // Returns shard 0 for a snapshot, and for a volume that was renamed since its gateway opened it.
+  // Scans the directory only if a volume was renamed.
+  void update_names() {
+    std::multimap<VolumeId, VolumeHistory*> renamed_volumes;
+    for (auto& [gateway, history] : gateways_) {
+      for (auto& [serial, volume] : history.volumes) {
+        if (find_location(volume).shard == ShardId() && !volume.name.contains('@')) {
+          renamed_volumes.emplace(volume.volume, &volume);
+        }
+      }
+    }
+    if (renamed_volumes.empty()) {
+      return;
+    }
+    for (const auto& [name, location] : context_.get_state().directory.get_volumes()) {
+      for (auto [position, end] = renamed_volumes.equal_range(location.volume); position != end;
+           ++position) {
+        position->second->name = name;
+      }
+    }
+  }
+
+  // The previous leader may just have moved any open volume to its gateway.
+  void assume_previous_cooldowns() {
+    for (const auto& [gateway, history] : gateways_) {
+      for (const auto& [serial, volume] : history.volumes) {
+        assumed_cooldowns_[volume.volume] = get_cooldown_end();
+      }
+    }
+  }
+
+  // Returns shard 0 for a snapshot, and for a volume that was renamed since update_names().
   VolumeLocation find_location(const VolumeHistory& volume) const {
     const VolumeLocation location = context_.get_state().directory.find_volume(volume.name, 0);
     return location.volume == volume.volume ? location : VolumeLocation();
@@ -188,12 +230,29 @@ class LoadBalancer {
   std::map<std::string, std::string> list_groups() const {
     std::map<std::string, std::string> groups;
     for (const auto& [gateway, history] : gateways_) {
-      if (!history.group.empty() &&
-          history.uptime >= kMinUptimeIntervalCount * context_.options.balance_interval) {
+      if (!history.group.empty() && history.uptime >= get_min_uptime()) {
         groups[gateway] = history.group;
       }
     }
     return groups;
+  }
+
+  // The directory has no times, so the moves under previous leaders count from this one's start.
+  bool has_shard_cooldown(const VolumeLocation& location) const {
+    const uint64_t move_index = location.get_move_index();
+    return shard_cooldowns_.contains(location.volume) ||
+           (move_index != 0 && move_index <= initial_last_move_ &&
+            get_time() < initial_cooldown_end_);
+  }
+
+  // The previous leader has moved no volume off a gateway that it had not yet seen running.
+  bool has_gateway_cooldown(const VolumeHistory& volume, const std::string& holder) const {
+    const auto home = gateways_.find(volume.home);
+    const bool has_failed_over =
+        volume.home != holder && home != gateways_.end() &&
+        home->second.uptime < get_time() - first_round_time_.value() + get_min_uptime();
+    return gateway_cooldowns_.contains(volume.volume) ||
+           (assumed_cooldowns_.contains(volume.volume) && !has_failed_over);
   }
 
   // A volume with few samples counts only for the load of its gateway, and stays.
@@ -206,19 +265,23 @@ class LoadBalancer {
           continue;
         }
         const bool is_measured = volume.rates.size() == kSampleCount;
-        loads.push_back(
-            {.name = volume.name,
-             .shard = is_measured ? location.shard : ShardId(),
-             .holder = gateway,
-             .home = volume.home,
-             .iops = volume.get_median_rate(),
-             .may_change_shard = !location.is_pinned && !shard_cooldowns_.contains(volume.name),
-             .may_change_gateway = volume.may_change_holder && volume.has_only_relays &&
-                                   !gateway_cooldowns_.contains(volume.name)});
+        loads.push_back({.name = volume.name,
+                         .shard = is_measured ? location.shard : ShardId(),
+                         .holder = gateway,
+                         .home = volume.home,
+                         .iops = volume.get_median_rate(),
+                         .may_change_shard = !location.is_pinned && !has_shard_cooldown(location),
+                         .may_change_gateway = volume.may_change_holder && volume.has_only_relays &&
+                                               !has_gateway_cooldown(volume, gateway),
+                         .may_return_home = !history.group.empty() && volume.home != gateway});
       }
     }
     std::ranges::sort(loads, {}, &OpenVolumeLoad::name);
     return loads;
+  }
+
+  Duration get_min_uptime() const {
+    return kMinUptimeIntervalCount * context_.options.balance_interval;
   }
 
   Instant get_cooldown_end() const {
@@ -233,7 +296,7 @@ class LoadBalancer {
            std::span(names).first(std::min(names.size(), kMaxBatchSize - volume_count))) {
         const VolumeLocation location = context_.get_state().directory.find_volume(name, 0);
         requests[{gateway, location.shard}].add_targets()->set_volume(location.volume.value);
-        gateway_cooldowns_[name] = get_cooldown_end();
+        gateway_cooldowns_[location.volume] = get_cooldown_end();
         ++volume_count;
       }
     }
@@ -260,12 +323,14 @@ class LoadBalancer {
     for (const auto& [destination, names] : moves) {
       for (std::span rest(names); !rest.empty();) {
         std::vector<std::string> batch;
+        std::vector<VolumeId> volumes;
         // An operator may have pinned a volume since the plan.
         for (; !rest.empty() && batch.size() < kMaxMovedVolumeCount; rest = rest.subspan(1)) {
           const VolumeLocation location =
               context_.get_state().directory.find_volume(rest.front(), 0);
           if (location.volume != VolumeId() && !location.is_pinned) {
             batch.push_back(rest.front());
+            volumes.push_back(location.volume);
           }
         }
         if (batch.empty()) {
@@ -275,20 +340,25 @@ class LoadBalancer {
         if (!status) {
           log_warning("volumes not balanced", {{"shard", destination}, {"error", status.error()}});
         }
+        for (const VolumeId volume : volumes) {
+          shard_cooldowns_[volume] = get_cooldown_end();
+        }
         if (has_error(status, ErrorCode::kUnavailable)) {
           co_return;
-        }
-        for (const std::string& name : batch) {
-          shard_cooldowns_[name] = get_cooldown_end();
         }
       }
     }
   }
 
   const ClusterContext& context_;
+  uint64_t initial_last_move_ = context_.get_state().directory.get_last_move();
+  Instant initial_cooldown_end_ = get_cooldown_end();
   std::map<std::string, GatewayHistory> gateways_;  // Those that answered the last call.
-  std::map<std::string, Instant> shard_cooldowns_;  // Both by the name of a volume.
-  std::map<std::string, Instant> gateway_cooldowns_;
+  size_t gateway_count_ = 0;                        // Including the others.
+  std::map<VolumeId, Instant> shard_cooldowns_;
+  std::map<VolumeId, Instant> gateway_cooldowns_;
+  std::map<VolumeId, Instant> assumed_cooldowns_;  // Those that the previous leader may have had.
+  std::optional<Instant> first_round_time_;
   Semaphore call_slots_{kMaxConcurrentCallCount};
 };
 

@@ -129,7 +129,7 @@ Task<Status> request_move(const ClusterContext& context, std::span<const std::st
                           ShardId destination) {
   proto::ChangeVolumesRequest request;
   request.set_request_id(fmt::format("move {}", context.cluster.get_runtime().random()));
-  request.mutable_move();
+  request.mutable_move()->set_is_automatic(context.get_state().format_version >= kFormatVersion5);
   request.set_shard(destination.value);
   request.mutable_names()->Add(names.begin(), names.end());
   const Instant deadline = get_time() + kCallTimeout;

@@ -65,11 +65,18 @@ Status validate_request(const Request& request) {
 }  // namespace
 
 // A lookup waits for a move that has begun, so no request after its beginning uses the source.
+bool ShardInterval::contains_request(uint64_t request_index) const {
+  return !is_after_request(begin_index, request_index) &&
+         is_after_request(end_index, request_index);
+}
+
 ShardId VolumeLocation::get_request_shard(uint64_t request_index) const {
-  if (!is_after_request(moves.index, request_index)) {
-    return shard;
+  for (const ShardInterval& interval : previous_shards) {
+    if (interval.contains_request(request_index)) {
+      return interval.shard;
+    }
   }
-  return is_after_request(moves.previous_index, request_index) ? ShardId() : moves.previous_shard;
+  return is_after_request(get_move_index(), request_index) ? ShardId() : shard;
 }
 
 proto::VolumeLocation to_proto(VolumeLocation location) {
@@ -265,7 +272,7 @@ void VolumeDirectory::advance_snapshot(uint64_t index,
 }
 
 void VolumeDirectory::finish_operation(const proto::ClusterCommand::FinishOperation& command,
-                                       FormatVersion version) {
+                                       FormatVersion version, const IdempotencyTable& keys) {
   const auto entry = operations_.extract(command.request_id());
   if (entry.empty()) {
     return;
@@ -288,24 +295,19 @@ void VolumeDirectory::finish_operation(const proto::ClusterCommand::FinishOperat
       if (!unchanged_volumes.contains(location.volume.value)) {
         volumes_.at(name).volume = VolumeId(operation.renumbering().new_volume());
       }
-    } else if (request.has_move()) {
-      if (!unchanged_volumes.contains(location.volume.value)) {
-        VolumeLocation& moved = volumes_.at(name);
-        if (version >= kFormatVersion5 && moved.shard.value != request.shard()) {
-          moved.moves = {operation.id(), moved.moves.index, moved.shard};
-        }
-        --volume_counts_[std::exchange(moved.shard, ShardId(request.shard()))];
-        ++volume_counts_[moved.shard];
-        moved.is_pinned = request.is_pinned();
-      }
-    } else if (!request.has_snapshot() && !unchanged_volumes.contains(location.volume.value)) {
+    } else if (!request.has_snapshot() && !request.has_move() &&
+               !unchanged_volumes.contains(location.volume.value)) {
       const GroupMembership group = get_group(name);
       location.is_pinned = volumes_.at(name).is_pinned;
+      location.previous_shards = volumes_.at(name).previous_shards;
       remove_volume(name);
       if (request.has_rename()) {
         add_volume(request.rename().new_name(), location, group);
       }
     }
+  }
+  if (request.has_move()) {
+    finish_move(operation, unchanged_volumes, version, keys);
   }
   for (const std::string& name : get_locked_names(request)) {
     locked_names_.erase(name);
@@ -328,7 +330,7 @@ void VolumeDirectory::start_generation(VolumeId last_volume) {
     for (const proto::VolumeLocation& location : operation.locations()) {
       command.add_unchanged_volumes(location.volume());
     }
-    finish_operation(command, kFormatVersion1);  // It assigns no name.
+    finish_operation(command, kFormatVersion1, {});  // It assigns no name.
   }
   last_volume_ = last_volume;
 }
@@ -410,8 +412,10 @@ void VolumeDirectory::restore_piece(const proto::ClusterCheckpointPiece& piece) 
     VolumeLocation location = from_proto(volume.location());
     location.name_index = volume.name_index();
     location.is_pinned = volume.is_pinned();
-    location.moves = {volume.move_index(), volume.previous_move_index(),
-                      ShardId(volume.previous_shard())};
+    for (const auto& interval : volume.previous_shards()) {
+      location.previous_shards.push_back(
+          {interval.begin_index(), interval.end_index(), ShardId(interval.shard())});
+    }
     add_volume(volume.name(), location, {volume.group(), volume.group_index()});
   }
   for (const auto& member : piece.lost_members()) {

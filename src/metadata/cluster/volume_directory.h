@@ -12,27 +12,36 @@
 #include "base/result.h"
 #include "metadata/cluster/cluster_state.pb.h"
 #include "metadata/cluster/fifo_table.h"
+#include "metadata/cluster/idempotency_table.h"
 #include "protocol/identifiers.h"
 
 namespace caldera {
 
-// The operations of a volume's last two moves between shards, or 0. From format version 5 on.
-struct MoveHistory {
-  uint64_t index = 0;
-  uint64_t previous_index = 0;
-  ShardId previous_shard;  // Between the two.
+// A shard that had a volume between the operations of two moves. The first has `begin_index` 0.
+struct ShardInterval {
+  bool contains_request(uint64_t request_index) const;
+
+  uint64_t begin_index = 0;
+  uint64_t end_index = 0;
+  ShardId shard;
 };
 
 struct VolumeLocation {
   // Returns the shard as of `request_index`, or 0 if that is no longer known.
   ShardId get_request_shard(uint64_t request_index) const;
 
+  // Returns the operation of the last move from format version 5 on, or 0.
+  uint64_t get_move_index() const {
+    return previous_shards.empty() ? 0 : previous_shards.back().end_index;
+  }
+
   VolumeId volume;
   ShardId shard;
   // In the directory: the operation that gave the volume its name, or 0 before format version 3.
   uint64_t name_index = 0;
   bool is_pinned = false;  // In the directory: whether the balancer must leave it in `shard`.
-  MoveHistory moves;       // In the directory.
+  // In the directory, from format version 5 on: the last, and those that a retry needs. Ascending.
+  std::vector<ShardInterval> previous_shards;
 };
 
 struct GroupMembership {
@@ -116,10 +125,11 @@ class VolumeDirectory {
   // Skips the next `count` volume identifiers.
   void reserve_identifiers(uint32_t count) { last_volume_ = last_volume_ + count; }
 
-  // Both have no effect on a request that has ended. The first reason to abort is kept.
+  // Both have no effect on a request that has ended. The first reason to abort is kept. A moved
+  // volume remembers its shards as of the unanswered requests in `keys`.
   void abort_operation(const proto::ClusterCommand::AbortOperation& command);
   void finish_operation(const proto::ClusterCommand::FinishOperation& command,
-                        FormatVersion version);
+                        FormatVersion version, const IdempotencyTable& keys);
 
   // Starts the next attempt of a snapshot operation, or records that the current one is confirmed.
   void advance_snapshot(uint64_t index, const proto::ClusterCommand::AdvanceSnapshot& command);
@@ -150,6 +160,9 @@ class VolumeDirectory {
   Status check_names(const proto::ChangeVolumesRequest& request) const;
   Status check_no_clone_of_moving_volume(const proto::ChangeVolumesRequest& request) const;
   Status check_move(const proto::ChangeVolumesRequest& request) const;
+  void finish_move(const proto::VolumeOperation& operation,
+                   const HashSet<uint64_t>& unchanged_volumes, FormatVersion version,
+                   const IdempotencyTable& keys);
   void assign_locations(proto::VolumeOperation& operation, uint32_t shard_count,
                         uint32_t max_shard_imbalance);
   void add_operation(proto::VolumeOperation operation);

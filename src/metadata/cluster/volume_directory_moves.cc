@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <map>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "metadata/cluster/volume_directory.h"
 
@@ -93,6 +95,14 @@ Status VolumeDirectory::check_move(const proto::ChangeVolumesRequest& request) c
   if (removed_shards_.contains(destination)) {
     return make_error(ErrorCode::kConflict, "shard {} has been removed", destination);
   }
+  for (const std::string& name : request.names()) {
+    if (const VolumeLocation& location = volumes_.at(name);
+        request.move().is_automatic() && location.is_pinned &&
+        !removed_shards_.contains(location.shard)) {
+      return make_error(ErrorCode::kConflict, "volume '{}' is pinned in shard {}", name,
+                        location.shard);
+    }
+  }
   // A shard holds one volume of each identifier. See repair_duplicate_volumes().
   std::map<VolumeId, std::string> names;
   for (const std::string& name : request.names()) {
@@ -108,6 +118,31 @@ Status VolumeDirectory::check_move(const proto::ChangeVolumesRequest& request) c
     }
   }
   return {};
+}
+
+void VolumeDirectory::finish_move(const proto::VolumeOperation& operation,
+                                  const HashSet<uint64_t>& unchanged_volumes, FormatVersion version,
+                                  const IdempotencyTable& keys) {
+  const ShardId destination(operation.request().shard());
+  const std::vector<uint64_t> request_indexes = keys.list_unanswered_request_indexes();
+  const auto is_unneeded = [&](const ShardInterval& interval) {
+    return std::ranges::none_of(request_indexes,
+                                [&](uint64_t index) { return interval.contains_request(index); });
+  };
+  for (int index = 0; index < operation.locations_size(); ++index) {
+    if (unchanged_volumes.contains(operation.locations(index).volume())) {
+      continue;
+    }
+    VolumeLocation& moved = volumes_.at(operation.request().names(index));
+    if (version >= kFormatVersion5 && moved.shard != destination) {
+      const ShardInterval interval{moved.get_move_index(), operation.id(), moved.shard};
+      std::erase_if(moved.previous_shards, is_unneeded);
+      moved.previous_shards.push_back(interval);
+    }
+    --volume_counts_[std::exchange(moved.shard, destination)];
+    ++volume_counts_[destination];
+    moved.is_pinned = operation.request().is_pinned();
+  }
 }
 
 }  // namespace caldera

@@ -51,13 +51,15 @@ TEST_F(KeyedMovesTest, RetryFinishesAnOperationThatAMoveHasPreceded) {
   EXPECT_THAT(list_all_snapshots(), IsEmpty());
 }
 
-TEST_F(KeyedMovesTest, RetryAfterTwoMovesChangesNothing) {
+TEST_F(KeyedMovesTest, RetryAfterSeveralMovesGetsTheFirstResult) {
   const Attempt first = begin_attempt("key");
   move_volume("vm", 2);
   ASSERT_THAT(resume_attempt(first, create_snapshot), is_success());
   ASSERT_THAT(run(delete_snapshots, {snapshot}), is_success());
-  move_volume("vm", 1);
-  EXPECT_THAT(run(run_with_key, "key", create_snapshot), is_error(kRequestExpired, "unknown"));
+  for (const uint32_t shard : {1, 2, 1}) {
+    move_volume("vm", shard);
+  }
+  EXPECT_THAT(run(run_with_key, "key", create_snapshot), is_success());
   EXPECT_THAT(list_all_snapshots(), IsEmpty());
 }
 
@@ -108,7 +110,7 @@ TEST_F(KeyedMovesTest, OnlyAttemptSnapshotsVolumesThatAMoveHasSeparated) {
 }
 
 Task<Status> create_without_response(std::vector<SnapshotName> names, Context context) {
-  CO_RETURN_IF_ERROR(co_await create_snapshots(context, std::move(names)));
+  CO_RETURN_IF_ERROR(co_await create_atomic_snapshots(context, std::move(names)));
   co_return make_error(ErrorCode::kUnavailable, "the server has failed");
 }
 
@@ -116,12 +118,14 @@ Task<Status> retry_delete_and_move(Context context, std::vector<SnapshotName> na
   std::ignore =
       co_await run_with_key(context, "key", std::bind_front(create_without_response, names));
   CO_RETURN_IF_ERROR(co_await delete_snapshots(context, names));
-  co_return co_await move_volume_twice(context);
+  const std::vector<std::string> moved_names{"other"};
+  co_return co_await move_volumes_to_shard(context, moved_names, ShardId(2), true);
 }
 
 TEST_F(KeyedMovesTest, FirstAttemptKeepsItsPrefixAfterAnotherHasBegun) {
-  const StatusOperation apply_and_move = bind_arguments(retry_delete_and_move, {snapshot});
-  EXPECT_THAT(run(run_key_after_interference, apply_and_move, create_snapshot),
+  const std::vector<SnapshotName> names{snapshot, {"other", "first"}};
+  EXPECT_THAT(run(run_key_after_interference, bind_arguments(retry_delete_and_move, names),
+                  bind_arguments(create_atomic_snapshots, names)),
               is_error(ErrorCode::kConflict, "status 410"));
   EXPECT_THAT(list_all_snapshots(), IsEmpty());
 }

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/gateway_pairing.h"
 #include "support/seeded_random.h"
 
 namespace caldera {
@@ -32,7 +33,9 @@ class BalancePlannerTest : public testing::Test {
                                                .may_change_gateway = true});
   }
 
-  ShardMoves plan_shards() const { return plan_shard_moves(volumes, shards, kHotIops); }
+  ShardMoves plan_shards() const {
+    return plan_shard_moves(volumes, shards, registered_gateway_count, kHotIops);
+  }
   GatewayMoves plan_gateways() const { return plan_gateway_moves(volumes, groups, kHotIops); }
 
   // Returns whether anything has moved.
@@ -54,8 +57,54 @@ class BalancePlannerTest : public testing::Test {
 
   std::vector<OpenVolumeLoad> volumes;
   std::vector<ShardId> shards{ShardId(1), ShardId(2), ShardId(3), ShardId(4)};
+  // That of docs/sizing.md, with default attaches: 128 gateways and 128 shards, and the volumes of
+  // each shard at 4 gateways.
+  void add_sizing_layout() {
+    SeededRandom random(1);
+    registered_gateway_count = 128;
+    shards.clear();
+    for (uint32_t shard = 1; shard <= 128; ++shard) {
+      shards.emplace_back(shard);
+      for (uint32_t index = 0; index < 313; ++index) {
+        add_volume(std::to_string((shard + index % kMinGatewaysPerShard) % 128), shard,
+                   static_cast<double>(random.draw_below(200)));
+      }
+    }
+  }
+
   std::map<std::string, std::string> groups;
+  size_t registered_gateway_count = 1;
 };
+
+TEST_F(BalancePlannerTest, SizingLayoutCausesNoMove) {
+  add_sizing_layout();
+  EXPECT_THAT(plan_shards(), IsEmpty());
+}
+
+TEST_F(BalancePlannerTest, FailoverOfSeveralGatewaysCausesNoGathering) {
+  add_sizing_layout();
+  for (size_t index = 0; index < volumes.size(); ++index) {
+    if (OpenVolumeLoad& volume = volumes[index]; std::stoul(volume.home) % 16 == 0) {
+      volume.holder = std::to_string(index / 4 % 8 * 16 + 1);
+      volume.may_return_home = true;
+    }
+  }
+  EXPECT_THAT(plan_shards(), IsEmpty());
+}
+
+TEST_F(BalancePlannerTest, GatewayOfALargeClusterKeepsItsFourBusiestShards) {
+  registered_gateway_count = 128;
+  shards.clear();
+  for (uint32_t shard = 1; shard <= 9; ++shard) {
+    EXPECT_THAT(plan_shards(), IsEmpty());
+    shards.emplace_back(shard);
+    add_volume("a", shard, shard <= 4 ? 100 : 10);
+  }
+  apply_plans();
+  for (uint32_t index = 0; index < volumes.size(); ++index) {
+    EXPECT_EQ(volumes[index].shard, ShardId(index % 4 + 1));
+  }
+}
 
 TEST_F(BalancePlannerTest, GathersOnlyTheActiveVolumesOfAGatewayWithThreeShards) {
   add_volume("a", 1, 20);

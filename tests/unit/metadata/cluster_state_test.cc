@@ -5,6 +5,7 @@
 
 #include "metadata/cluster/cluster_state_machine.h"
 #include "metadata/cluster/membership_monitor.h"
+#include "protocol/request_id.h"
 #include "protocol/volume_methods.h"
 
 namespace caldera {
@@ -133,6 +134,69 @@ TEST_F(ClusterStateTest, VolumeOperationIsNoMembershipChange) {
   ASSERT_TRUE(register_node("node", "host", "other disk"));
   EXPECT_GT(machine->get_membership_change_count(), change_count);
   EXPECT_TRUE(machine->get_changed_nodes().empty());
+}
+
+class MoveStateTest : public ClusterStateTest {
+ protected:
+  void SetUp() override {
+    ClusterStateTest::SetUp();
+    Command activation;
+    activation.mutable_activate_format()->set_format_version(kNewestFormatVersion);
+    ASSERT_TRUE(apply_command(activation));
+    ASSERT_TRUE(run_operation(make_create("create", {"vm"})));
+  }
+
+  Request make_move(uint32_t shard) {
+    Request request = make_request(fmt::format("move {}", last_index), {"vm"});
+    request.mutable_move();
+    request.set_shard(shard);
+    return request;
+  }
+};
+
+TEST_F(MoveStateTest, AutomaticMoveLeavesAPinnedVolumeUnlessItsShardIsRemoved) {
+  const auto move_automatically = [&] {
+    Request request = make_move(1);
+    request.mutable_move()->set_is_automatic(true);
+    return run_operation(request);
+  };
+  Request request = make_move(2);
+  request.set_is_pinned(true);
+  ASSERT_TRUE(run_operation(request));
+  EXPECT_TRUE(has_error(move_automatically(), ErrorCode::kConflict));
+  EXPECT_EQ(get_location("vm").shard, ShardId(2));
+  Command removal;
+  removal.mutable_remove_shard()->set_shard(2);
+  ASSERT_TRUE(apply_command(removal));
+  EXPECT_TRUE(move_automatically());
+  EXPECT_EQ(get_location("vm").shard, ShardId(1));
+}
+
+TEST_F(MoveStateTest, DirectoryKeepsOnlyTheShardsThatAnUnansweredKeyNeeds) {
+  ASSERT_TRUE(run_operation(make_move(2)));
+  const uint64_t request_index = ++last_index;
+  Command attempt;
+  attempt.mutable_record_attempt()->set_key("key");
+  attempt.mutable_record_attempt()->set_attempt(make_request_prefix(request_index, 1));
+  ASSERT_TRUE(apply_command(attempt));
+  for (const uint32_t shard : {1, 2, 1, 2, 1}) {
+    ASSERT_TRUE(run_operation(make_move(shard)));
+  }
+  const std::vector<std::string> pieces = read_pieces(*machine->capture_checkpoint());
+  machine = std::make_unique<ClusterStateMachine>();
+  const auto restorer = machine->begin_restore();
+  for (const std::string& piece : pieces) {
+    ASSERT_TRUE(restorer->add_piece(piece));
+  }
+  ASSERT_TRUE(restorer->finish());
+  EXPECT_EQ(get_location("vm").get_request_shard(request_index), ShardId(2));
+  EXPECT_EQ(get_location("vm").previous_shards.size(), 2);
+
+  attempt.mutable_record_attempt()->mutable_response()->set_status(200);
+  ASSERT_TRUE(apply_command(attempt));
+  ASSERT_TRUE(run_operation(make_move(2)));
+  EXPECT_EQ(get_location("vm").get_request_shard(request_index), ShardId());
+  EXPECT_EQ(get_location("vm").previous_shards.size(), 1);
 }
 
 TEST_F(ClusterStateTest, ChangedNodesGiveTheMembershipOfAFullSynchronization) {

@@ -1,4 +1,4 @@
-"""The rules of docs/balancing.md for moves between shards, which `balance_shards` enables."""
+"""The rules of docs/balancing.md for moves between shards."""
 
 import contextlib
 import time
@@ -8,17 +8,15 @@ import pytest
 
 from harness.client import BLOCK_SIZE, Client
 from harness.cluster import MIB
-from harness.known_issue import check_promise, check_promise_within, expect_failure
 from harness.load import repeat_in_background
 from harness.scenarios import SMALL_CLUSTER, reconfigure_nodes
-from known_issues.test_moved_snapshots import get_shard
+from harness.waiting import wait_until
+from test_moved_snapshots import get_shard
 
 
 @pytest.fixture
 def cluster(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER | {"shards": 4})
-    reconfigure_nodes(cluster, *cluster.get_node_names("metadata"), balance_shards=1)
-    return cluster
+    return start_cluster(**SMALL_CLUSTER | {"shards": 4})
 
 
 @pytest.fixture
@@ -35,18 +33,15 @@ def start_guest(cluster):
         yield start_reads
 
 
-@expect_failure("the balancer looks a volume up by the name that its gateway has opened")
 def test_renamed_volume_counts_toward_the_shards_of_its_gateway(cluster, start_guest):
     for shard, (name, rate) in enumerate({"database": 150, "web": 20, "files": 20}.items(), 1):
         start_guest(name, shard, rate)
     cluster.run("volume", "rename", "database", "renamed")
 
-    check_promise_within(
-        60, lambda: len({get_shard(cluster, name) for name in ("renamed", "web", "files")}) <= 2,
-        "the active volumes of one gateway are in 3 shards")
+    wait_until(lambda: len({get_shard(cluster, name) for name in ("renamed", "web", "files")}) <= 2,
+               "the active volumes are in at most 2 shards")
 
 
-@expect_failure("a waiting move of the balancer does not check the pin again")
 def test_volume_that_is_pinned_during_a_round_stays(cluster, start_guest):
     for shard, (name, rate) in enumerate({"database": 150, "web": 10, "pinned": 10}.items(), 1):
         start_guest(name, shard, rate)
@@ -60,12 +55,10 @@ def test_volume_that_is_pinned_during_a_round_stays(cluster, start_guest):
         move.result()
     time.sleep(15)
 
-    shard = get_shard(cluster, "pinned")
-    check_promise(shard == 4, f"the volume that was pinned in shard 4 is in shard {shard}")
+    assert get_shard(cluster, "pinned") == 4
 
 
 @pytest.mark.large
-@expect_failure("only the leader's memory holds the times of the last moves")
 def test_cooldown_outlasts_a_leader_change(cluster, start_guest):
     for name, shard, rate in (("database", 1, 80), ("web", 2, 5), ("files", 3, 5)):
         start_guest(name, shard, rate)
@@ -77,4 +70,4 @@ def test_cooldown_outlasts_a_leader_change(cluster, start_guest):
     start_guest("mail", 3, 5)
     time.sleep(60)
 
-    check_promise(get_shard(cluster, "web") == 1, "the balancer has moved web twice in 100 s")
+    assert get_shard(cluster, "web") == 1

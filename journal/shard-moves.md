@@ -72,9 +72,3 @@ which also keeps a local cluster of two gateways from moving volumes between sha
 
 With 64 volumes in 16 shards, a request cost 17.2 messages, against 4.9 in one shard. After the balancer had gathered them, 10 to 20 s later, it cost 5.3 to 5.7.
 An earlier run gave 9.6, and then 3.8 to 4.7. The gateway keeps its idle sessions in the other shards, which was not changed.
-
-## Open
-
-An independent check found that a second removal stores each snapshot whole: 4 MiB with 40 snapshots took 12.6 MiB after the first, and 150 MiB
-after the second. The first leaves a chain of one map for each snapshot, and `find_older_sibling` requires one parent map. Accepting
-an ancestor needs a proof that both maps belong to one volume, and that the base maps no block that the child has never mapped.

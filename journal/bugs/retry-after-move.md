@@ -7,15 +7,17 @@ revoked URI. A retried snapshot of all volumes succeeded without a volume that h
 
 **Cause.** A shard records its own responses, but a retry looked the volume up again, and started at a shard that had never seen the request.
 
-**Fix.** All attempts take the same path. The directory stores each volume's last two moves, and an attempt sends its changes to the shard
+**Fix.** All attempts take the same path. The directory stores each volume's previous shards, and an attempt sends its changes to the shard
 that had the volume when the key was recorded. That shard records a refusal together with its redirect. Redirected requests are numbered
 for each first shard, because the shards are called concurrently. Both records need format version 5.
 
 The answer is 410 where that path is unknown, or where it would not be the same:
 
-- after two moves of the volume;
 - for snapshots of several volumes that have not stayed together;
 - for the repeated snapshot or deletion in all volumes, after any move.
+
+At first only the last two moves were stored, and a retry after them got 410. A move now also keeps each earlier shard that the volume had at the request
+index of a key without a response. Such keys are rare, so nearly every volume has one entry. The end of a move scans the 16,384 keys for them.
 
 **What failed.** The first design resolved only the first shard, and took the redirect from the present state. An attempt that pauses after its
 lookup then applies again once the volume has returned: `NO_RECORDED_REDIRECT` in `keyed_move.pml`. Moving the responses with the

@@ -43,5 +43,12 @@ although the chunk itself had been repaired after each failure.
 
 **Cost.** For such a chunk, one more fragment for each interim or lost one above three, for up to 7 days. The shard's leader scans its source table once a second. The drain of a node with such a copy waits for its release.
 
-**What remains.** Nothing is copied if no confirmed disk has space. A damaged fragment of a source is not noticed while its node runs. Originals that return after 7 days
+**Two gaps**, which a model found by reading, both showed in a test:
+
+| Gap | Fix | Test |
+|---|---|---|
+| An old copy of a disk lacks a source's fragment, and nothing reports that. With three of them and one dead node, no copy was made. | Once a source has lost a fragment, those on substitutes count as lost too. Counting them always would add copies to every cluster with six old copies and no failure. | `ChunksSurviveThreeRollbacksAndTheDeathOfANodeOfTheirSources` |
+| The record of a copy replaced the placement of a pending repair, which could then lose its sources before its commit. | A request without a pending edit keeps the recorded placement. | `AddedSourceDoesNotHideAPendingRepair` |
+
+**What remains.** Eight old copies without a failure get no copies, so a source is lost if only four of their originals return. Nothing is copied if no confirmed disk has space. A damaged fragment of a source is not noticed while its node runs. Originals that return after 7 days
 [cannot be covered with finite space](../losses-beyond-the-fault-model.md).

@@ -10,7 +10,7 @@ And the pins of a move made live snapshots look deleted, so each got a share of 
 
 **Fix.**
 
-- The balancer moves volumes between shards only with `balance_shards = 1`.
+- The balancer's moves between shards were off by default, until [its rules were fixed](balancer-rules.md).
 - A reservation is derived from the shards' state: the live data of the maps that moves have pinned. So it needs no record, survives
   every leader, and ends with the pin. The leader of the cluster group adds the unfinished moves, and admits one move at a time.
 - A move begins if all reservations fit twice below the live limit. Twice, because a flattening retains its version while the guest overwrites.
@@ -28,8 +28,7 @@ And the pins of a move made live snapshots look deleted, so each got a share of 
 | Count the reservations as live data | New writes would fail in a half-empty cluster, and disks below 256 MiB have no live limit. |
 | Flatten after every move | Each move would copy the volume, also in an empty cluster. |
 
-**Cost.** By default a gateway keeps its volumes in all shards that they were created in. With the layout of `docs/sizing.md`, that is up to 4
-commits for a batch. With 16 shards, `shard-moves.md` measured 17.2 messages for a request instead of 5.5. A volume above half of the headroom
+**Cost.** A volume above half of the headroom
 cannot move. Each move asks every shard, and waits 2 s for one that is down. A shard with an unflattened moved volume asks them every 5 s.
 
 **What remains.**
@@ -37,6 +36,5 @@ cannot move. Each move asks every shard, and waits 2 s for one that is down. A s
 - Other writes can still take the space, if they fill the headroom faster than the workers copy, or while no worker runs.
 - A moved volume that shares most of its blocks with snapshots or an image is not flattened, because the copy would be larger than what it
   frees. The blocks that only its last version had stay, and so does its reservation.
-- A cancelled removal finishes the flattenings that it has started. They were admitted, and stopping one would keep both copies.
 
-**Tests.** `move_space_test.cc`, `MovedVolumeTest.SnapshotsKeepSharingTheirBlocks`, `test_volumes_stay_in_their_shards_by_default`.
+**Tests.** `move_space_test.cc`, `MovedVolumeTest.SnapshotsKeepSharingTheirBlocks`.

@@ -10,8 +10,13 @@ command waited for the convergence of the whole layout, which needs every learne
 **Fix.** `--wait` also returns when the leader reports exactly the layout's members, and every remaining learner is down and was in the
 layout before the command. It still waits for a new node that has failed. The rules for membership changes are the same.
 
-**Open.** `advance_membership` removes no voter while any learner cannot be promoted, so replacing a *surviving* node waits until the dead ones
-are replaced. The leader does not know which learner replaces which voter, and a removal could reduce the number of copies.
+**Second symptom.** The replacement of a *surviving* node waited until the dead ones were replaced. `advance_membership` removed no voter while any
+learner could not be promoted, because the leader did not know which learner replaces a voter.
 
-**Tests.** `test_dead_nodes_are_replaced_one_at_a_time_after_a_forced_quorum`, `AReplacementFinishesBesideAnotherDeadMember` and
-`AReplacementWaitsForItsNewNode`. `AVoterLeavesBesideADeadMember` is an expected failure.
+**Fix.** A learner that is added while no voter has to leave is marked in the configuration, and no removal waits for it. The dead members of a recovery
+are such learners. Every other learner must vote first, so a change never lowers the number of voters. A leader of release 0.4.0 ignores the mark, and waits as before.
+
+**Rejected.** Removing one voter after each promotion needs no mark. But a dead member that returns would then count as the successor, and the old node
+would leave before its own successor has caught up.
+
+**Tests.** `test_dead_nodes_are_replaced_one_at_a_time_after_a_forced_quorum` and `ReplacementAfterRecoveryTest`. `AVoterLeavesBesideADeadMember` fails without the second fix.

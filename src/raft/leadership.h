@@ -29,7 +29,7 @@ class Leadership {
 
   // Each returns the index to wait for. See Group for the errors.
   Result<uint64_t> propose(std::string_view command);
-  Result<uint64_t> add_learner(const std::string& address);
+  Result<uint64_t> add_learner(const std::string& address, bool replaces_no_voter = false);
   Result<uint64_t> promote_learner(const std::string& address, Instant now);
   Result<uint64_t> remove_member(const std::string& address);
 

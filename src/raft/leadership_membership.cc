@@ -33,11 +33,13 @@ Status Leadership::check_configuration_committed() const {
   return {};
 }
 
-Result<uint64_t> Leadership::add_learner(const std::string& address) {
+Result<uint64_t> Leadership::add_learner(const std::string& address, bool replaces_no_voter) {
   if (find_member(state_.log.get_configuration(), address) != nullptr) {
     return state_.log.get_configuration_index();
   }
-  return set_member(make_member(address, 0, proto::ROLE_LEARNER));
+  proto::Member member = make_member(address, 0, proto::ROLE_LEARNER);
+  member.set_replaces_no_voter(replaces_no_voter);
+  return set_member(member);
 }
 
 Result<uint64_t> Leadership::promote_learner(const std::string& address, Instant now) {
@@ -88,16 +90,21 @@ Status Leadership::advance_membership(uint64_t target_version,
     configuration.set_target_version(target_version);
     return report_pending_change(append_configuration(configuration));
   }
+  bool has_leaving_voter = false;
   for (const proto::Member& member : configuration.members()) {
-    if (member.role() == proto::ROLE_LEARNER && std::ranges::count(voters, member.address()) == 0) {
-      return report_pending_change(remove_member(member.address()));
+    if (std::ranges::count(voters, member.address()) == 0) {
+      if (member.role() == proto::ROLE_LEARNER) {
+        return report_pending_change(remove_member(member.address()));
+      }
+      has_leaving_voter = true;
     }
   }
   Status promotion;
+  bool awaits_successor = false;
   for (const std::string& address : voters) {
     const proto::Member* const member = find_member(configuration, address);
     if (member == nullptr) {
-      return report_pending_change(add_learner(address));
+      return report_pending_change(add_learner(address, !has_leaving_voter));
     }
     if (member->role() == proto::ROLE_LEARNER) {
       const Result<uint64_t> index = promote_learner(address, now);
@@ -105,17 +112,22 @@ Status Leadership::advance_membership(uint64_t target_version,
       if (index) {
         return promotion;
       }
+      awaits_successor |= !member->replaces_no_voter();
     }
   }
-  RETURN_IF_ERROR(promotion);
-  return followers_.size() + 1 == voters.size() ? Status() : remove_leaving_voter(voters, now);
+  return has_leaving_voter && !awaits_successor ? remove_leaving_voter(voters, now) : promotion;
 }
 
 // Failed voters leave first, and the leader last.
 Status Leadership::remove_leaving_voter(const std::vector<std::string>& voters, Instant now) {
   const FollowerProgress* leaving = nullptr;
   size_t working_count = 1;
+  size_t remaining_count = 0;  // The leader compensates for the voter that leaves.
   for (const FollowerProgress& follower : followers_) {
+    if (follower.member.role() == proto::ROLE_LEARNER) {
+      continue;
+    }
+    ++remaining_count;
     const bool is_working = follower.is_caught_up(state_, now);
     working_count += is_working ? 1 : 0;
     if (std::ranges::count(voters, follower.member.address()) == 0 &&
@@ -130,9 +142,9 @@ Status Leadership::remove_leaving_voter(const std::vector<std::string>& voters, 
                       state_.address);
   }
   working_count -= leaving->is_caught_up(state_, now) ? 1 : 0;
-  if (working_count <= followers_.size() / 2) {
+  if (working_count <= remaining_count / 2) {
     return make_error(ErrorCode::kBusy, "only {} of {} voters would work without {}", working_count,
-                      followers_.size(), leaving->member.address());
+                      remaining_count, leaving->member.address());
   }
   return report_pending_change(remove_member(std::string(leaving->member.address())));
 }
@@ -206,11 +218,14 @@ std::optional<proto::Member> Leadership::find_member_change(Instant now) const {
         follower.vacancy_round != 0 && confirmed_read_round_ >= follower.vacancy_round;
     const bool is_replaced = follower.boot_nonce != 0 && follower.replica_id != member.replica_id();
     if (member.replica_id() == 0 && is_replaced && !is_silent) {
-      return make_member(member.address(), follower.replica_id, member.role());
+      change = member;
+      change->set_replica_id(follower.replica_id);
+      return change;
     }
     if (member.replica_id() != 0 && (is_replaced || is_silent) && may_vacate(follower)) {
-      change = make_member(member.address(), 0,
-                           is_voter(member) ? proto::ROLE_REPLACEMENT : member.role());
+      change = member;
+      change->clear_replica_id();
+      change->set_role(is_voter(member) ? proto::ROLE_REPLACEMENT : member.role());
     }
   }
   return change;

@@ -1,6 +1,4 @@
 // Recoveries and diagnoses whose survey of the replicas is incomplete, or includes former members.
-#include <gtest/gtest-spi.h>
-
 #include <map>
 
 #include "cluster/grown_cluster_fixture.h"
@@ -275,6 +273,16 @@ class ReplacementAfterRecoveryTest : public RecoverySurveyTest {
     return run(wait_until_change_finished(context, previous_groups));
   }
 
+  void expect_voters(const Indexes& indexes) {
+    for (const ShardId group : {ShardId(0), ShardId(1)}) {
+      std::vector<std::string> voters;
+      const proto::GroupHealth health = execute(load_group_health, group);
+      std::ranges::transform(health.voters(), std::back_inserter(voters),
+                             &proto::GroupHealth::Voter::address);
+      EXPECT_THAT(voters, testing::UnorderedElementsAreArray(format_addresses(indexes)));
+    }
+  }
+
   std::vector<GroupInfo> previous_groups;
 };
 
@@ -282,13 +290,7 @@ TEST_F(ReplacementAfterRecoveryTest, AReplacementFinishesBesideAnotherDeadMember
   start_replacement(1);
 
   ASSERT_TRUE(wait_for_replacement());
-  for (const ShardId group : {ShardId(0), ShardId(1)}) {
-    std::vector<std::string> voters;
-    const proto::GroupHealth health = execute(load_group_health, group);
-    std::ranges::transform(health.voters(), std::back_inserter(voters),
-                           &proto::GroupHealth::Voter::address);
-    EXPECT_THAT(voters, testing::UnorderedElementsAreArray(format_addresses({0, 3})));
-  }
+  expect_voters({0, 3});
 }
 
 TEST_F(ReplacementAfterRecoveryTest, AReplacementWaitsForItsNewNode) {
@@ -297,11 +299,24 @@ TEST_F(ReplacementAfterRecoveryTest, AReplacementWaitsForItsNewNode) {
   EXPECT_FALSE(wait_for_replacement());
 }
 
-// A known issue.
 TEST_F(ReplacementAfterRecoveryTest, AVoterLeavesBesideADeadMember) {
   start_replacement(0);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_for_replacement()), "wait_for_replacement");
+  ASSERT_TRUE(wait_for_replacement());
+  expect_voters({3});
+  apply_to_nodes({0}, &Process::crash);
+  EXPECT_TRUE(write_block(open_volume(), 0, 'a'));
+  apply_to_nodes({1, 2}, &Process::restart);
+  execute(wait_until_groups_converged);
+  expect_voters({1, 2, 3});
+}
+
+TEST_F(ReplacementAfterRecoveryTest, AVoterStaysUntilItsOwnSuccessorVotes) {
+  start_replacement(0, false);
+  apply_to_nodes({1, 2}, &Process::restart);
+
+  EXPECT_FALSE(wait_for_replacement());
+  expect_voters({0, 1, 2});
 }
 
 }  // namespace

@@ -38,7 +38,7 @@ a waiting creation keeps its name locked, so a failed import left its volume beh
 a renamed volume could not be deleted. A complete fix needs a flag in the requests of these three commands, with which an import or an export
 declines the wait, and the deferred wait of a rename for creations and deletions.
 
-Writes wait for the cluster group if it is down while all replicas of their shard restart at once.
+Writes [wait for the cluster group](restart-without-cluster-group.md) if it is down while all replicas of their shard restart at once.
 
 **Rejected.** Evidence in the appends is written before the commit. It cannot tell a lost commit from one that was never
 sent, so every power loss under load would halt the cluster.

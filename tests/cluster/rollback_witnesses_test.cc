@@ -525,6 +525,33 @@ TEST_F(RemoteShardWitnessesTest, WritesContinueThroughRestartsWithoutTheClusterG
   write_through_restarts(connect(start_cluster_with_remote_shard()), {3, 4, 5, 3});
 }
 
+TEST_F(RemoteShardWitnessesTest, AMajorityRestartsBesideOneReplicaThatHasAView) {
+  nbd::Client& client = connect(start_cluster_with_remote_shard());
+  apply_to_nodes({0, 1, 2}, &Process::crash);
+  for (int restart_count = 0; restart_count < 6; ++restart_count) {
+    apply_to_nodes({3, 4}, &Process::crash);
+    run_for(2s);
+    apply_to_nodes({3, 4}, &Process::restart);
+    ASSERT_TRUE(write_block(client, 0, 'w'));
+  }
+}
+
+// The shard has been idle since its disks were copied, so its own witnesses would confirm it.
+TEST_F(RemoteShardWitnessesTest, AnIdleShardOnOldDisksWaitsForALateClusterGroup) {
+  nbd::Client& client = connect(start_cluster_with_remote_shard());
+  run_for(1min);
+  const Images old_images = save_images();
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+  apply_to_nodes({0, 1, 2, 3, 4, 5, 6}, &Process::crash);
+  replace_metadata_disks({3, 4, 5}, old_images);
+
+  const Reply& reply = start_request(client, nbd::Command::kWrite, 0, kBlockSize, 'b');
+  run_for(30s);
+  replace_metadata_disks({0, 1, 2}, old_images);
+  run_for(30s);
+  EXPECT_FALSE(reply.has_value());
+}
+
 TEST_F(RemoteShardWitnessesTest, ALeaderThatStartedWithoutTheClusterGroupIsReplaced) {
   nbd::Client& client = connect(start_cluster_with_remote_shard());
   // Replicas of release 0.2.0 do not report the storage nodes either.

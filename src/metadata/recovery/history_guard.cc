@@ -350,13 +350,14 @@ Task<> HistoryGuard::halt_if_rolled_back(NodeId node, uint64_t known_position) {
 }
 
 Task<> HistoryGuard::wait_for_witnesses() {
+  TaskScope transfers;
+  transfers.spawn(transfer_unconfirmed_leadership());
+  // The storage nodes of another replica suffice for a transfer. Only a view has the other groups.
   while (cluster_.get_view_count() == 0) {
     co_await cluster_.wait_for_view(Instant::max());
   }
   std::set<NodeId> confirming_nodes;
   TaskScope queries;
-  TaskScope transfers;
-  transfers.spawn(transfer_unconfirmed_leadership());
   while (check_not_rolled_back()) {
     const std::vector<NodeId> witnesses = select_witnesses(group_.id, cluster_.get_storage_nodes());
     const bool has_witnesses = witnesses.size() > kMaxSilentWitnessCount;

@@ -71,8 +71,12 @@ Task<Result<proto::Empty>> probe_witnesses(ClusterClient& cluster, ShardId group
 }
 
 Task<Result<proto::Empty>> probe_witness_quorum(ClusterClient& cluster, ShardId group) {
+  if (cluster.get_view_count() == 0) {
+    co_return make_error(ErrorCode::kUnavailable, "this node has no view of the cluster");
+  }
   const std::vector<NodeId> witnesses = select_witnesses(group, cluster.get_storage_nodes());
-  return wait_for_replies(cluster, group, witnesses, get_witness_quorum_size(witnesses.size()));
+  co_return co_await wait_for_replies(cluster, group, witnesses,
+                                      get_witness_quorum_size(witnesses.size()));
 }
 
 Task<bool> can_confirm_history(ClusterClient& cluster, ShardId group, Address address) {

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "metadata/recovery/recovery_methods.h"
+#include "metadata/recovery/witnesses.h"
 #include "metadata/shard/move_methods.h"
 #include "metadata/shard/move_space_query.h"
 #include "metadata/shard/moved_volumes.h"
@@ -31,6 +32,9 @@ namespace {
 // A leader that sleeps until all acknowledgements of a commit have arrived also delays the
 // confirmations of reads. So it wakes for each event for this long after one.
 constexpr Duration kUncoalescedDuration = 10ms;
+
+// Limits the rate at which a client repeats a change that waits for storage nodes that are down.
+constexpr Duration kUnwitnessedChangeDelay = 500ms;
 
 // These neither show nor change a volume, so they work on a history that is rolled back or
 // unconfirmed. Shard::find_garbage(), list_references() and renew_session() have their own checks.
@@ -81,8 +85,17 @@ template <typename Response>
 Task<Result<Response>> answer_when_witnessed(Shard& shard, Task<Result<Response>> change,
                                              WitnessRequirement requirement) {
   CO_ASSIGN_OR_RETURN(Response response, co_await change);
-  [[maybe_unused]] const uint64_t position = shard.get_state().history.get_position();
-  CO_RETURN_IF_ERROR(co_await shard.wait_until_change_witnessed(requirement));
+  const uint64_t position = shard.get_state().history.get_position();
+  CO_RETURN_IF_ERROR(co_await shard.wait_until_change_witnessed(WitnessRequirement::kRunning));
+  if (requirement == WitnessRequirement::kEnough && !shard.is_change_witnessed(position)) {
+    co_await sleep_for(kUnwitnessedChangeDelay);
+    if (!shard.is_change_witnessed(position)) {
+      co_return make_error(ErrorCode::kBusy,
+                           "the request is applied, and waits for the storage nodes: its result is "
+                           "reported once {} hosts have stored it. See 'caldera status'",
+                           kMinInformedWitnessCount);
+    }
+  }
   if constexpr (requires { response.unwitnessed_position(); }) {
     response.set_unwitnessed_position(shard.is_change_witnessed(position) ? 0 : position);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <type_traits>
 
 #include "base/result.h"
@@ -12,13 +13,19 @@ namespace caldera {
 template <typename Function>
 std::invoke_result_t<Function> retry_while_busy(Instant deadline, Function make_call) {
   constexpr Duration kBusyDelay = 20ms;
-  while (true) {
+  // A call that the deadline ends sooner says less about the cause than the previous answer.
+  constexpr Duration kMinConclusiveDuration = 2s;
+  for (std::optional<Error> busy_error;;) {
+    const bool is_conclusive = get_time() + kMinConclusiveDuration < deadline;
     auto result = co_await make_call();
-    if (!has_error(result, ErrorCode::kBusy)) {
+    if (has_error(result, ErrorCode::kBusy)) {
+      busy_error = std::move(result.error());
+    } else if (!busy_error || is_conclusive || get_time() < deadline ||
+               !has_error(result, ErrorCode::kUnavailable)) {
       co_return result;
     }
     if (get_time() + kBusyDelay >= deadline) {
-      co_return make_error(ErrorCode::kUnavailable, "timed out: {}", result.error());
+      co_return make_error(ErrorCode::kUnavailable, "timed out: {}", *busy_error);
     }
     co_await sleep_for(kBusyDelay);
   }

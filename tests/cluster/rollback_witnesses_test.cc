@@ -214,6 +214,30 @@ TEST_F(RollbackWitnessesTest, ChangesOfDataWaitForFourWitnesses) {
   EXPECT_THAT(outcomes, testing::Each(testing::Pointee(std::optional(true))));
 }
 
+TEST_F(RollbackWitnessesTest, AChangeThatTimesOutWithoutWitnessesSaysThatItIsApplied) {
+  start_cluster();
+  for (simulation::Node* node :
+       cluster->get_nodes(NodeRole::kStorage) | std::views::drop(kMaxSilentWitnessCount)) {
+    node->process.crash();
+  }
+  const auto make_context = [this] {
+    management::Context context = cluster->make_context();
+    context.deadline = cluster->get_client().get_clock().get_time() + 10s;
+    return context;
+  };
+
+  for (const Status& status :
+       {run(management::create_snapshots(make_context(), {{kVolume, "first"}})),
+        run(management::set_volumes_protected(make_context(), {kVolume}, true)),
+        run(management::rename_volume(make_context(), kVolume, "renamed"))}) {
+    ASSERT_TRUE(has_error(status, ErrorCode::kUnavailable));
+    EXPECT_THAT(status.error().message,
+                testing::HasSubstr("is applied, and waits for the storage nodes"));
+  }
+  EXPECT_THAT(run(management::list_snapshots(make_context(), "renamed")).value(),
+              testing::SizeIs(1));
+}
+
 // An expected failure: see "What remains" in journal/bugs/unwitnessed-commit.md.
 TEST_F(RollbackWitnessesTest, ARollbackOfAllMetadataDisksUndoesACreationWithoutAnyWitness) {
   start_cluster();

@@ -2,6 +2,7 @@
 
 #include "metadata/recovery/witnesses.h"
 #include "protocol/shard_methods.h"
+#include "runtime/retry.h"
 #include "runtime/task_scope.h"
 
 namespace caldera {
@@ -56,8 +57,9 @@ Task<Status> publish_leader_claim(ClusterClient& cluster, proto::UnwitnessedChan
 
 Task<Status> wait_until_change_witnessed(ClusterClient& cluster, proto::UnwitnessedChange change,
                                          RetryOptions retry) {
-  const auto response = co_await cluster.call_shard(ShardId(change.shard()),
-                                                    methods::kWaitForWitnesses, change, retry);
+  const auto response = co_await retry_while_busy(retry.deadline, [&] {
+    return cluster.call_shard(ShardId(change.shard()), methods::kWaitForWitnesses, change, retry);
+  });
   if (has_error(response, ErrorCode::kUnsupported)) {
     co_return co_await publish_leader_claim(cluster, change, retry);
   }

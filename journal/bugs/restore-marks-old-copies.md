@@ -16,7 +16,18 @@ once they are marked as missing. The node reports their absence, but draws no co
 
 **Cost.** An old copy that starts during the suspension, and lacks only fragments from before the recovery, is recognized only by the identifier of its file or device.
 
-**What remains.** A node that restarts after `resume-reclamation`, before it has reported its losses, still counts as exchanged. That needs a node that was down
-throughout, or a restart within a minute of the restore.
-
 **Test.** `RestoredLossTest`. Without the fix, 6 disks counted as exchanged after the restore, and 11 after a restart. It replaces an integration test.
+
+## A restart just after `resume-reclamation`
+
+The fix assumes that the nodes report their losses during the suspension. Two causes broke that.
+
+| Cause | Without the fix | Fix |
+|---|---|---|
+| The shard that had formed on the blank disks still had a leader when the nodes registered. It listed no fragment, so they counted as up until their second pass, 30 s later. | 10 disks counted as exchanged. | A node names the generation that its view records for the shard, and an earlier leader refuses the request. A new generation in the view starts a new pass. |
+| `resume-reclamation` did not wait for passes that were still running. | 11 disks, without any restart. | It waits until no running node is reconciling, and names those that are at its timeout. |
+
+The first guess was the second cause alone. With only that fix, `RestartDirectlyAfterTheResumptionMakesNoDiskAnOldCopy` still counted 10 disks.
+`ResumptionWaitsUntilTheNodesHaveListedTheirReferences` shows the second.
+
+**What remains.** A node that is down throughout the suspension counts as exchanged if it lacks such a fragment. Its disk cannot be told from an old copy.

@@ -112,6 +112,14 @@ Result<proto::Empty> check_change_included(const ShardState& state,
   return proto::Empty();
 }
 
+Status check_generation(const ShardState& state, uint32_t min_generation) {
+  if (raft::get_generation(state.history.get_position()) < min_generation) {
+    return make_error(ErrorCode::kNotLeader, "this replica of shard {} precedes generation {}",
+                      state.shard, min_generation);
+  }
+  return {};
+}
+
 template <typename Response>
 Task<Result<Response>> reject_request(std::unexpected<Error> error) {
   co_return error;
@@ -314,6 +322,13 @@ void ShardServer::route_method(rpc::Method<Request, Response> method, Handler ha
         }
         if (Status status = (*shard)->check_serving(!is_inspection); !status) {
           return reject_request<Response>(std::unexpected(std::move(status).error()));
+        }
+        if constexpr (requires { request.min_generation(); }) {
+          if (Status status = check_generation((*shard)->get_state(), request.min_generation());
+              !status) {
+            return reject_request<Response>(std::unexpected(std::move(status).error()));
+          }
+          request.clear_min_generation();  // It is no part of the log entry.
         }
         if constexpr (requires { request.incarnations(); }) {
           if (Status status = (*shard)->get_admission().admit_edit(request); !status) {

@@ -43,8 +43,14 @@ Maintenance::Maintenance(FragmentStore& store, ClusterClient& cluster,
 Maintenance::~Maintenance() { store_.set_observers({}); }
 
 void Maintenance::track_shards() {
+  if (has_foreign_view()) {
+    return;
+  }
+  may_lack_fragments_ |= std::erase_if(reconcilers_, [](const auto& entry) {
+                           return entry.second.is_outdated();
+                         }) != 0;
   const std::vector<ShardId> shards = cluster_.get_shards();
-  if (shards.size() == reconcilers_.size() || has_foreign_view()) {
+  if (shards.size() == reconcilers_.size()) {
     return;
   }
   // Nodes that start together begin with different shards.

@@ -16,7 +16,7 @@ class Maintenance {
               Incarnation incarnation, bool may_lack_fragments);
   ~Maintenance();
 
-  // Starts to reconcile with the shards that are new in the cluster's view.
+  // Starts to reconcile with the shards that are new or recovered in the cluster's view.
   void track_shards();
 
   // Likewise, with a view that is newer than the registration. An earlier one may come from old

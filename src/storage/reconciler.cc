@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "protocol/shard_methods.h"
+#include "raft/generation.h"
 
 namespace caldera::storage {
 namespace {
@@ -24,6 +25,12 @@ constexpr int kPassSlotJitterFactor = 4;
 // registered again, and is provisional.
 constexpr Duration kViewPropagationTime = 2s;
 
+uint32_t get_recorded_generation(const ClusterClient& cluster, ShardId shard) {
+  const std::vector<proto::GroupLayout>& layouts = cluster.get_group_layouts();
+  return shard.value < layouts.size() ? raft::get_generation(layouts[shard.value].layout_version())
+                                      : 0;
+}
+
 }  // namespace
 
 Reconciler::Reconciler(const FragmentStore& store, ClusterClient& cluster, ShardId shard,
@@ -35,6 +42,7 @@ Reconciler::Reconciler(const FragmentStore& store, ClusterClient& cluster, Shard
       options_(options),
       pass_slot_(pass_slot),
       incarnation_(incarnation),
+      generation_(get_recorded_generation(cluster, shard)),
       interval_(may_lack_fragments ? options.second_pass_delay : options.pass_interval),
       next_pass_time_(get_time() + draw_interval()),
       may_be_old_copy_(may_lack_fragments) {
@@ -61,6 +69,10 @@ void Reconciler::record_deletion(const FragmentId& id) {
   if (deleted_fragments_) {
     deleted_fragments_->insert(id);
   }
+}
+
+bool Reconciler::is_outdated() const {
+  return generation_ != get_recorded_generation(cluster_, shard_);
 }
 
 void Reconciler::require_pass() {
@@ -128,6 +140,7 @@ Task<Result<size_t>> Reconciler::run_pass() {
 
 Task<Status> Reconciler::announce_incarnation() {
   proto::ReportMissingRequest request;
+  request.set_min_generation(generation_);
   request.mutable_announcement()->set_node(store_.get_identity().node.value);
   request.mutable_announcement()->set_incarnation(incarnation_);
   while (true) {
@@ -166,6 +179,7 @@ Task<Result<size_t>> Reconciler::compare_references() {
   bool has_short_fragment = false;
   proto::ListReferencesRequest request;
   request.set_node(store_.get_identity().node.value);
+  request.set_min_generation(generation_);
   do {
     deleted_fragments_.emplace();
     CO_ASSIGN_OR_RETURN(const auto page, co_await cluster_.call_shard(
@@ -202,6 +216,7 @@ Task<Status> Reconciler::report_missing(const std::vector<FragmentId>& fragments
   log_info("reporting missing fragments",
            {{"shard", shard_}, {"fragment_count", fragments.size()}});
   proto::ReportMissingRequest request;
+  request.set_min_generation(generation_);
   request.set_fragments(encode_records(fragments));
   CO_RETURN_IF_ERROR(
       co_await cluster_.call_shard(shard_, methods::kReportMissing, std::move(request)));

@@ -27,6 +27,9 @@ class Reconciler {
   // Records that the node has deleted a fragment that it had stored.
   void record_deletion(const FragmentId& id);
 
+  // Whether the cluster's view has another generation of the shard, after a recovery.
+  bool is_outdated() const;
+
   // Whether the first pass has finished if it was needed, and the shard knows of all damage.
   bool is_reconciled() const {
     return finished_pass_count_ >= required_pass_count_ && damaged_fragments_.empty() &&
@@ -60,6 +63,7 @@ class Reconciler {
   ReconcileOptions options_;
   Semaphore& pass_slot_;
   Incarnation incarnation_;
+  uint32_t generation_;  // Of the shard. Its earlier leaders may answer until a recovery ends.
   // Doubles after each pass. A commit that was in flight when a fragment was damaged can arrive
   // after any delay, and is then found within about twice that delay.
   Duration interval_;

@@ -1,7 +1,9 @@
 // Which backups a recovery accepts, and what a restored state may delete.
 #include "cluster/grown_cluster_fixture.h"
 #include "management/membership.h"
+#include "protocol/shard_methods.h"
 #include "protocol/snapshot_set_methods.h"
+#include "simulation/message_interceptor.h"
 
 namespace caldera::management {
 namespace {
@@ -91,7 +93,6 @@ class RestoredLossTest : public MetadataRestoreTest {
     restore_onto_blank_disks();
     run_for(10s);
     execute(resume_reclamation);
-    run_for(1min);  // A node whose first pass preceded the shard's recovery has made its second.
     ASSERT_EQ(execute(check_cluster, {}).missing_fragment_count, kFragmentCount);
   }
 
@@ -110,6 +111,34 @@ TEST_F(RestoredLossTest, FragmentsThatWereDeletedAfterTheBackupMakeNoDiskAnOldCo
 
   restart_nodes(NodeRole::kStorage);
   run_for(10s);
+  EXPECT_EQ(count_substitutes(), 0);
+}
+
+TEST_F(RestoredLossTest, RestartDirectlyAfterTheResumptionMakesNoDiskAnOldCopy) {
+  restart_nodes(NodeRole::kStorage);
+  restore_onto_blank_disks();
+  execute(resume_reclamation);
+  EXPECT_EQ(execute(check_cluster, {}).missing_fragment_count, kFragmentCount);
+
+  restart_nodes(NodeRole::kStorage);
+  run_for(10s);
+  EXPECT_EQ(count_substitutes(), 0);
+}
+
+TEST_F(RestoredLossTest, ResumptionWaitsUntilTheNodesHaveListedTheirReferences) {
+  const Instant end_time = cluster->get_simulator().get_time() + 20s;
+  const simulation::MessageInterceptor interceptor(
+      *cluster, [&](const simulation::InterceptedMessage& message) {
+        if (message.method_id != methods::kListReferences.id ||
+            cluster->get_simulator().get_time() >= end_time) {
+          message.deliver();
+        }
+      });
+  restore_onto_blank_disks();
+  ASSERT_LT(cluster->get_simulator().get_time(), end_time);
+  execute(resume_reclamation);
+
+  run_for(2min);
   EXPECT_EQ(count_substitutes(), 0);
 }
 

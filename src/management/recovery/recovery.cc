@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "management/health.h"
+#include "management/membership.h"
 #include "metadata/cluster/format_support.h"
 #include "metadata/cluster/move_survey.h"
 #include "metadata/recovery/recovery_methods.h"
@@ -15,6 +17,7 @@ namespace {
 
 constexpr size_t kUploadPageSize = 256 * kKiB;
 constexpr Duration kPollInterval = 100ms;
+constexpr Duration kReportPollInterval = 500ms;
 constexpr Duration kRenewalInterval = 1s;
 
 // The reply to the last request waits for a checkpoint of all groups of the node.
@@ -211,6 +214,30 @@ Task<Status> recover_groups(Context context, const RecoveryPlan& plan, Future<St
   co_return co_await wait_until_reconciled(context, plan);
 }
 
+// After the suspension, a node that lacks an unreported fragment counts as an old copy of its disk.
+Task<Status> wait_until_losses_reported(Context context) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_membership(context));
+    std::vector<std::string> names;
+    for (const proto::Membership::StorageNode& node : membership.storage_nodes()) {
+      if (node.is_reconciling()) {
+        names.push_back(node.info().name());
+      }
+    }
+    if (names.empty()) {
+      co_return Status();
+    }
+    if (get_time() + 2 * kReportPollInterval >= context.deadline) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "reclamation stays suspended, because these storage nodes have not "
+                           "compared their disks with every shard yet: {}. Repeat the command when "
+                           "'caldera status' shows them as up, or stop them",
+                           format_name_list(names));
+    }
+    co_await sleep_for(kReportPollInterval);
+  }
+}
+
 Task<> store_outcome(Task<Status> task, Future<Status>& outcome) {
   outcome.set_value(co_await task);
 }
@@ -237,11 +264,13 @@ Task<Status> resume_reclamation(Context context) {
   CO_RETURN_IF_ERROR(co_await context.cluster.refresh_view(context.deadline));
   // By group. They keep a delayed request from ending the suspension of a later recovery.
   std::vector<uint64_t> positions(context.cluster.get_group_layouts().size());
+  bool is_suspended = false;
   for (ShardId group; group.value < positions.size(); group = group + 1) {
     CO_ASSIGN_OR_RETURN(const proto::HistoryStatus history,
                         co_await context.cluster.call_group(group, methods::kGetHistoryStatus, {},
                                                             context.get_retry_options()));
     positions[group.value] = history.position();
+    is_suspended |= history.phase() != proto::RECOVERY_PHASE_NONE;
   }
   CO_ASSIGN_OR_RETURN(const bool is_unfinished, co_await is_reconciling(context));
   if (is_unfinished) {
@@ -249,6 +278,9 @@ Task<Status> resume_reclamation(Context context) {
   }
   if (context.cluster.get_format_version() < kFormatVersion2) {
     co_return Status();
+  }
+  if (is_suspended) {
+    CO_RETURN_IF_ERROR(co_await wait_until_losses_reported(context));
   }
   proto::ChangeHistoryRequest change =
       make_phase_change(proto::RECOVERY_PHASE_SUSPENDED, proto::RECOVERY_PHASE_NONE);

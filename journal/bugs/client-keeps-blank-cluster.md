@@ -12,7 +12,12 @@
   `ClientsRefuseASmallerClusterWithoutVolumes` checks that the guard remains.
 - **Cost:** One field of the view, which earlier releases ignore.
 
-## What remains
+## A larger cluster with volumes
 
-If an operator [forms](blank-cluster.md) the larger cluster and also creates a volume in it, a client cannot tell which
-cluster is the real one, and stays until it restarts. `BlankClusterTest.KnownIssueOfALargerClusterWithVolumes` shows it.
+If an operator [formed](blank-cluster.md) the larger cluster and also created a volume in it, a client stayed until it restarted.
+
+- **Fix:** A known storage node no longer counts if a cluster that has had a volume has a running node at its address. Two clusters
+  on the same hosts so displace each other, whichever is larger. A cluster on a minority of the hosts still gets no client of the other.
+- **Cost:** A client now also follows a smaller cluster that an operator has formed and used on most of its hosts, as it did one of equal size.
+  It cannot tell that from the return of the original disks.
+- **Tests:** `ClientsReturnFromALargerClusterWithVolumes`, which was an expected failure, and `ClientsRefuseAClusterWithVolumesOnAMinorityOfTheirNodes`.

@@ -30,6 +30,20 @@ std::vector<Address> append_stored_addresses(std::vector<Address> addresses) {
   return addresses;
 }
 
+// Returns the number of `nodes` that may still run beside the cluster of `view`. A cluster that has
+// never had a volume may have formed by mistake, and displaces none.
+size_t count_remaining_nodes(const HashMap<NodeId, StorageNode>& nodes,
+                             const proto::ClusterView& view) {
+  HashSet<std::string_view> addresses;
+  for (const proto::StorageNodeInfo& node : view.storage_nodes()) {
+    if (node.is_up() && !view.is_unused()) {
+      addresses.insert(node.address());
+    }
+  }
+  return std::ranges::count_if(
+      nodes, [&](const auto& node) { return !addresses.contains(node.second.info.address()); });
+}
+
 }  // namespace
 
 proto::NodeVersion get_node_version() {
@@ -225,7 +239,7 @@ Status ClusterClient::apply_view(const proto::ClusterView& view) {
   // A cluster on blank disks may have registered more storage disks than the one with the volumes.
   const bool replaces_unused_cluster = is_cluster_unused_ && !view.is_unused();
   if (!view.is_delta() && view.cluster_uuid() != cluster_uuid_ && !replaces_unused_cluster &&
-      std::cmp_less(view.storage_nodes_size(), storage_nodes_.size())) {
+      std::cmp_less(view.storage_nodes_size(), count_remaining_nodes(storage_nodes_, view))) {
     return make_error(ErrorCode::kConflict,
                       "the metadata nodes have formed a new cluster: see 'caldera status'");
   }

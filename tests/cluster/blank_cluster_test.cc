@@ -1,6 +1,4 @@
 // A cluster that forms on blank disks must not answer for, halt or replace the real one.
-#include <gtest/gtest-spi.h>
-
 #include "cluster/grown_cluster_fixture.h"
 #include "protocol/history_methods.h"
 #include "simulation/nbd_requests.h"
@@ -203,15 +201,33 @@ TEST_F(BlankClusterTest, ClientsRefuseASmallerClusterWithoutVolumes) {
   EXPECT_EQ(get_client_cluster_uuid(), first_uuid);
 }
 
-// An expected failure: see "What remains" in journal/bugs/client-keeps-blank-cluster.md.
-TEST_F(BlankClusterTest, KnownIssueOfALargerClusterWithVolumes) {
+TEST_F(BlankClusterTest, ClientsReturnFromALargerClusterWithVolumes) {
   start_cluster();
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
   const std::string first_uuid = get_client_cluster_uuid();
   ASSERT_NO_FATAL_FAILURE(form_larger_cluster());
   create_volume("second");
   run_for(2s);
+  restart_nodes(NodeRole::kGateway);  // It then has never seen the first cluster.
+  run_for(2s);
   restore_first_cluster();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_client_cluster_uuid(), first_uuid), "first_uuid");
+
+  ASSERT_EQ(get_client_cluster_uuid(), first_uuid);
+  nbd::Client& client = connect(volume_uri);
+  EXPECT_EQ(read_block(client, 0), make_block('a'));
+  EXPECT_TRUE(write_block(client, 0, 'b'));
+}
+
+TEST_F(BlankClusterTest, ClientsRefuseAClusterWithVolumesOnAMinorityOfTheirNodes) {
+  GatewayFixture::start_cluster(
+      {.storage_node_count = 2 * kFragmentCount + 1, .metadata_node_count = kMetadataNodeCount});
+  run_for(5s);  // The client's view then shows that the cluster has a volume.
+  const std::string first_uuid = get_client_cluster_uuid();
+  start_on_blank_disks(kFragmentCount);
+  run_for(10s);
+  create_volume("second");
+  run_for(10s);
+  EXPECT_EQ(get_client_cluster_uuid(), first_uuid);
 }
 
 }  // namespace

@@ -1,11 +1,13 @@
 #include "management/trash.h"
 
 #include <map>
+#include <set>
 
 #include "management/schedules.h"
 #include "management/targets.h"
 #include "management/usage.h"
 #include "management/volume_changes.h"
+#include "protocol/trash_methods.h"
 #include "protocol/trash_name.h"
 
 namespace caldera::management {
@@ -28,9 +30,32 @@ std::vector<TrashEntry> make_trash_entries(std::vector<VolumeInfo> volumes) {
   return entries;
 }
 
+// Returns at least the volumes that `entries` match, perhaps with nothing but their names.
+Task<Result<std::vector<VolumeInfo>>> find_trashed_volumes(Context context,
+                                                           std::span<const std::string> entries) {
+  std::set<std::string> names;
+  for (const auto batch : split_into_batches(entries)) {
+    proto::FindTrashNamesRequest request;
+    request.mutable_entries()->Add(batch.begin(), batch.end());
+    const auto response = co_await call_cluster_group(context, methods::kFindTrashNames, request);
+    if (has_error(response, ErrorCode::kUnsupported)) {
+      co_return co_await list_volumes_with_trash(context);
+    }
+    CO_RETURN_IF_ERROR(response);
+    names.insert(response->names().begin(), response->names().end());
+  }
+  std::vector<VolumeInfo> volumes;
+  volumes.reserve(names.size());
+  for (const std::string& name : names) {
+    volumes.push_back({.name = name});
+  }
+  co_return volumes;
+}
+
 Task<Result<std::vector<TrashEntry>>> resolve_entries(Context context,
                                                       std::span<const std::string> names) {
-  CO_ASSIGN_OR_RETURN(std::vector<VolumeInfo> volumes, co_await list_volumes_with_trash(context));
+  CO_ASSIGN_OR_RETURN(std::vector<VolumeInfo> volumes,
+                      co_await find_trashed_volumes(context, names));
   const std::vector<TrashEntry> trash = make_trash_entries(std::move(volumes));
   std::multimap<std::string_view, const TrashEntry*> index;
   for (const TrashEntry& entry : trash) {

@@ -90,6 +90,7 @@ constexpr auto kRules = std::to_array<MethodRule>({
     {394, "PrepareSnapshots"},
     {395, "ConfirmSnapshots"},
     {396, "ResolveSnapshots"},
+    {397, "FindTrashNames"},
 
     {400, "DeliverMessages"},
     {401, "SendCheckpointPiece"},

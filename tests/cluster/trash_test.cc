@@ -1,5 +1,6 @@
 #include "management/trash.h"
 
+#include "cluster/grown_cluster_fixture.h"
 #include "cluster/metadata_loss_fixture.h"
 #include "management/attachments.h"
 #include "management/schedules.h"
@@ -162,6 +163,46 @@ TEST_F(TrashTest, NeedsFormatVersion2) {
   EXPECT_THAT(
       run(management::set_volumes_protected(make_context(), {kVolume}, true)).error().message,
       testing::HasSubstr("finalize-upgrade"));
+}
+
+// Shard 2, which has the volume "remote", is down.
+class TrashBesideDownShardTest : public management::GrownClusterFixture {
+ protected:
+  void SetUp() override {
+    start_cluster_with_remote_shard();
+    execute(management::detach_volumes, {kVolume, "remote"});
+    execute(management::move_to_trash, {kVolume}, 3600);
+    apply_to_nodes({3, 4, 5}, &Process::crash);
+  }
+
+  management::Context make_context() {
+    management::Context context = cluster->make_context();
+    context.deadline = cluster->get_client().get_clock().get_time() + 10s;
+    return context;
+  }
+};
+
+TEST_F(TrashBesideDownShardTest, AnEntryOfAnotherShardIsRestored) {
+  ASSERT_TRUE(run(management::restore_within_schedules(make_context(), kVolume, "restored")));
+  EXPECT_TRUE(run(management::get_volume_info(make_context(), "restored")));
+}
+
+TEST_F(TrashBesideDownShardTest, AnEntryOfAnotherShardIsDeleted) {
+  ASSERT_TRUE(run(management::delete_from_trash(make_context(), {kVolume})));
+  EXPECT_TRUE(has_error(run(management::restore_from_trash(make_context(), kVolume, {})),
+                        ErrorCode::kNotFound));
+}
+
+TEST_F(TrashBesideDownShardTest, AVolumeThatIsMovingToTheTrashDoesNotCountAsAbsent) {
+  const std::vector<std::string> names{"remote"};
+  proto::ChangeVolumesRequest request;
+  request.mutable_rename()->set_trash_seconds(3600);
+  ASSERT_FALSE(run(management::change_volumes(make_context(), names, request)));
+
+  EXPECT_TRUE(has_error(run(management::restore_from_trash(make_context(), "remote", {})),
+                        ErrorCode::kUnavailable));
+  apply_to_nodes({3, 4, 5}, &Process::restart);
+  execute(management::restore_from_trash, "remote", std::nullopt);
 }
 
 }  // namespace

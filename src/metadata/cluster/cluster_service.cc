@@ -29,6 +29,7 @@
 #include "protocol/request_id.h"
 #include "protocol/snapshot_set_methods.h"
 #include "protocol/storage_methods.h"
+#include "protocol/trash_methods.h"
 #include "protocol/unwitnessed_changes.h"
 #include "protocol/volume_group_methods.h"
 #include "protocol/volume_methods.h"
@@ -210,6 +211,7 @@ ClusterService::ClusterService(ClusterContext context, rpc::Server& server,
   add_handler(methods::kPollBackups, &ClusterService::poll_backups);
   add_handler(methods::kGetBackupActivity, &ClusterService::get_backup_activity);
   add_handler(methods::kListVolumeGroups, &ClusterService::list_volume_groups);
+  add_handler(methods::kFindTrashNames, &ClusterService::find_trash_names);
   add_handler(methods::kFindVolumes, &ClusterService::find_volumes);
   add_handler(methods::kChangeVolumes, &ClusterService::change_volumes);
   add_handler(methods::kReserveRequestIndex, &ClusterService::reserve_request_index);
@@ -740,6 +742,12 @@ Task<Result<proto::VolumeGroupList>> ClusterService::list_volume_groups(
     proto::FindVolumesRequest request) {
   CO_RETURN_IF_ERROR(co_await confirm_leadership());
   co_return context_.get_state().directory.list_groups(request);
+}
+
+Task<Result<proto::FindTrashNamesResponse>> ClusterService::find_trash_names(
+    proto::FindTrashNamesRequest request) {
+  CO_RETURN_IF_ERROR(co_await confirm_leadership());
+  co_return caldera::find_trash_names(context_.get_state().directory, request);
 }
 
 Task<Result<proto::FindVolumesResponse>> ClusterService::find_volumes(

@@ -8,6 +8,7 @@
 #include "metadata/cluster/membership_monitor.h"
 #include "metadata/cluster/move_gate.h"
 #include "metadata/recovery/heartbeat_senders.h"
+#include "protocol/trash.pb.h"
 #include "rpc/server.h"
 
 namespace caldera {
@@ -83,6 +84,8 @@ class ClusterService {
   Task<Result<proto::BackupActivity>> get_backup_activity(proto::Empty request);
   Result<BackupCoordinator*> get_backup_coordinator();
   Task<Result<proto::VolumeGroupList>> list_volume_groups(proto::FindVolumesRequest request);
+  Task<Result<proto::FindTrashNamesResponse>> find_trash_names(
+      proto::FindTrashNamesRequest request);
   Task<Result<proto::FindVolumesResponse>> find_volumes(proto::FindVolumesRequest request);
   Task<Result<proto::Empty>> change_volumes(proto::ChangeVolumesRequest request);
 

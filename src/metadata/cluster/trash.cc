@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "base/log.h"
 #include "metadata/cluster/group_availability.h"
@@ -59,7 +60,7 @@ class TrashTimer {
   Duration unlogged_time_{};
 };
 
-// A restore needs every shard.
+// A restore needs the shard of its entry, and all entries age together.
 Task<Status> check_restore_possible(const ClusterContext& context) {
   std::vector<Task<Status>> probes;
   for (const proto::GroupLayout& shard : context.get_state().shards) {
@@ -93,6 +94,36 @@ void assign_trash_name(proto::ChangeVolumesRequest& request, ClusterTime time, u
                                          .id = fmt::format("{:08x}", random_id),
                                          .deletion_time = now,
                                          .expiry_time = now + rename.trash_seconds()}));
+}
+
+Result<proto::FindTrashNamesResponse> find_trash_names(
+    const VolumeDirectory& directory, const proto::FindTrashNamesRequest& request) {
+  // A volume that is moving to the trash has its new name only in the operation.
+  std::set<std::string> pending_names;
+  for (const proto::VolumeOperation& operation : std::views::values(directory.get_operations())) {
+    pending_names.insert(operation.request().rename().new_name());
+  }
+  std::set<std::string> names;
+  for (const std::string& entry : request.entries()) {
+    const std::string prefix = fmt::format("{}{}:", kTrashPrefix, entry);
+    const auto is_match = [&](const std::string& name) { return name.starts_with(prefix); };
+    const auto pending_name = pending_names.lower_bound(prefix);
+    bool is_busy = pending_name != pending_names.end() && is_match(*pending_name);
+    const auto& volumes = directory.get_volumes();
+    for (const std::string& name :
+         std::ranges::subrange(volumes.lower_bound(prefix), volumes.end()) | std::views::keys |
+             std::views::take_while(is_match)) {
+      is_busy |= directory.is_locked(name);
+      names.insert(name);
+    }
+    if (is_busy) {
+      return make_error(ErrorCode::kBusy, "another operation on trash entry {:?} is unfinished",
+                        entry);
+    }
+  }
+  proto::FindTrashNamesResponse response;
+  response.mutable_names()->Add(names.begin(), names.end());
+  return response;
 }
 
 Task<> delete_expired_volumes(ClusterContext context) {

@@ -44,6 +44,12 @@ Suspicions that models had while they tested or fixed the system. None has a tes
   from 51 to 9 MiB/s.
 - Seen once among mixed releases: storage nodes that were cut from the leader stayed down for 75 s.
 - Pinned segments, held snapshots and runs can outgrow a message.
+- Blocks that small writes have replaced count as live until their journal is destaged. One gateway's journal hid 10% of a small cluster, so several may reach the live limit.
+- A rebalance whose put is late may be redirected to a fourth node of a rack if its source is full (`ChunkWriter::Upload::should_abandon`).
+- If over 3 of the hosts without interim disks share a rack, placement may take a fourth interim disk to keep the rack limit.
+- A chunk with all fragments in racks with surplus space has the score 0, so cleaning skips it until it is spread (`compute_victim_score`).
+- While the space budget of repair is used up, the rebuilds of replaced and damaged disks also run one at a time (`RepairPlanner::claim_job`).
+- A hung disk whose log backlog is full rejects appends at once and passes probes, which may also [fill a small cluster](bugs/failed-attempts-fill-disks.md).
 
 ## Tools
 

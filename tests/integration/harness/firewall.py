@@ -13,13 +13,13 @@ CAN_PARTITION = os.geteuid() == 0
 
 
 @contextlib.contextmanager
-def drop_matching_packets(*conditions: str) -> Iterator[None]:
+def drop_matching_packets(*conditions: str, verdict: str = "drop") -> Iterator[None]:
     table = f"caldera_test_{uuid.uuid4().hex}"
     subprocess.run(["nft", "-f", "-"], check=True, text=True, input=f"""
         table ip {table} {{
             chain input {{
                 type filter hook input priority 0;
-                {"; ".join(f"{condition} drop" for condition in conditions)}
+                {"; ".join(f"{condition} {verdict}" for condition in conditions)}
             }}
         }}""")
     try:

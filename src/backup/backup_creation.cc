@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
+#include <set>
 
 #include "backup/object_listing.h"
 #include "backup/region_index.h"
@@ -14,6 +16,17 @@ namespace {
 
 // A smaller index is part of the manifest, which saves requests for small volumes.
 constexpr size_t kMaxInlineIndexSize = kKiB;
+
+// Damage inside the server leaves the ETag unchanged, so each shared pack is downloaded this often.
+constexpr Duration kPackVerificationPeriod = 30 * 24h;
+
+// Each pack is due at its own time of the period, which spreads the downloads over the backups.
+bool is_verification_due(const format::Pack& pack, int64_t base_time_ms, int64_t time_ms) {
+  constexpr int64_t kPeriodMs = kPackVerificationPeriod / 1ms;
+  const auto phase_ms =
+      static_cast<int64_t>(load_record<uint64_t>(to_bytes(pack.object().id())) % kPeriodMs);
+  return (base_time_ms + phase_ms) / kPeriodMs != (time_ms + phase_ms) / kPeriodMs;
+}
 
 // Uploads the objects of the manifest that follows `history`.
 class BackupUpload {
@@ -37,8 +50,8 @@ class BackupUpload {
       CO_RETURN_IF_ERROR(
           co_await repository_.ensure_object(format_name_entry(repository_, backup_), ""));
     }
-    CO_ASSIGN_OR_RETURN(leftover_ids_, co_await list_object_ids(repository_, history_.volume_id,
-                                                                backup_.sequence()));
+    CO_ASSIGN_OR_RETURN(leftovers_, co_await list_data_objects(repository_, history_.volume_id,
+                                                               backup_.sequence()));
     const uint64_t size_bytes =
         std::max(backup_.size_bytes(), base_ != nullptr ? base_->size_bytes() : 0);
     const uint64_t block_count = divide_round_up(size_bytes, kBlockSize);
@@ -48,10 +61,11 @@ class BackupUpload {
     }
     CO_RETURN_IF_ERROR(co_await uploads_.finish_transfers());
     CO_RETURN_IF_ERROR(co_await check_uploads_listed());
-    for (const std::string& id : leftover_ids_) {
+    for (const auto& [id, etag] : leftovers_) {
       *manifest_.add_garbage() = make_reference(id);
     }
     *manifest_.add_backups() = backup_;
+    correct_future_times(manifest_);
     CO_RETURN_IF_ERROR(co_await expire_displaced_backups());
     if (const size_t size = manifest_.ByteSizeLong(); size > options_.max_manifest_size) {
       co_return make_error(ErrorCode::kNoSpace,
@@ -65,7 +79,13 @@ class BackupUpload {
  private:
   struct BaseIndex {
     format::RegionIndex index;
+    uint64_t etag_digest = 0;  // Of the listed packs.
     bool has_losses = false;
+  };
+
+  struct NewObject {
+    std::string id;
+    format::Region* pack_region = nullptr;  // In `manifest_`. Null for an index.
   };
 
   // The upload has listed only its own objects, and a backup of a newer snapshot may lack some.
@@ -142,18 +162,74 @@ class BackupUpload {
       }
       base.has_losses |= !is_listed;
     }
+    if (backup_.is_incremental()) {
+      CO_RETURN_IF_ERROR(co_await remove_damaged_packs(region.etag_digest(), base));
+    }
     co_return base;
+  }
+
+  uint64_t compute_etag_digest(const format::RegionIndex& index, int pack_count) const {
+    uint64_t digest = 0;
+    for (const format::Pack& pack : index.packs() | std::views::take(pack_count)) {
+      digest += base_objects_.compute_etag_digest(pack.object());
+    }
+    return digest;
+  }
+
+  Task<Status> remove_damaged_packs(uint64_t expected_digest, BaseIndex& base) {
+    base.etag_digest = compute_etag_digest(base.index, base.index.packs_size());
+    std::set<std::string> damaged_ids;
+    TransferWindow downloads(Repository::kWindowSize);
+    for (const format::Pack& pack : base.index.packs()) {
+      if (base.etag_digest != expected_digest ||
+          is_verification_due(pack, base_->created_at_ms(), backup_.created_at_ms())) {
+        const uint64_t size = uint64_t{pack.block_count()} * kBlockSize;
+        Semaphore::Permit permit = co_await repository_.get_window().acquire(size);
+        CO_RETURN_IF_ERROR(co_await downloads.start_transfer(
+            size, verify_pack(pack.object(), damaged_ids, std::move(permit))));
+      }
+    }
+    CO_RETURN_IF_ERROR(co_await downloads.finish_transfers());
+    for (format::Pack& pack : std::exchange(*base.index.mutable_packs(), {})) {
+      if (damaged_ids.contains(pack.object().id())) {
+        *base_->add_superseded_objects() = pack.object();
+        base.has_losses = true;
+      } else {
+        *base.index.add_packs() = std::move(pack);
+      }
+    }
+    co_return Status();
+  }
+
+  // A server may answer each read of a damaged object with an error of its own. So any failure
+  // counts as damage, unless the server fails a listing too.
+  Task<Status> verify_pack(const format::ObjectReference& pack, std::set<std::string>& damaged_ids,
+                           Semaphore::Permit /*permit*/) {
+    const auto contents =
+        co_await repository_.read_object(format_data_name(history_.volume_id, pack));
+    if (!contents) {
+      CO_RETURN_IF_ERROR(
+          co_await repository_.list_directory(format_manifest_directory(history_.volume_id)));
+      log_warning("base of backup unreadable", {{"error", contents.error()}});
+      damaged_ids.insert(pack.id());
+    }
+    co_return Status();
   }
 
   // A proxy may answer an upload with a success of its own.
   Task<Status> check_uploads_listed() {
-    if (!new_ids_.empty()) {
-      CO_ASSIGN_OR_RETURN(
-          const ObjectIdSet listed_ids,
-          co_await list_object_ids(repository_, history_.volume_id, backup_.sequence()));
-      if (!std::ranges::includes(listed_ids, new_ids_)) {
+    ObjectListing listing(repository_, history_.volume_id);
+    for (const auto& [id, pack_region] : new_objects_) {
+      const format::ObjectReference object = make_reference(id);
+      const Status status = co_await listing.check_listed(object);
+      if (has_error(status, ErrorCode::kNotFound)) {
         co_return make_error(ErrorCode::kBusy, "{} lacks an object that was uploaded",
                              repository_.format_address(format_data_directory(history_.volume_id)));
+      }
+      CO_RETURN_IF_ERROR(status);
+      if (pack_region != nullptr) {
+        pack_region->set_etag_digest(pack_region->etag_digest() +
+                                     listing.compute_etag_digest(object));
       }
     }
     co_return Status();
@@ -170,6 +246,7 @@ class BackupUpload {
     if (std::ranges::none_of(changes, &ComparedExtent::is_changed) && !base.has_losses &&
         (base_region.empty() || backup_.is_incremental())) {
       if (base_region) {
+        base_region.mapped().set_etag_digest(base.etag_digest);
         *manifest_.add_regions() = std::move(base_region.mapped());
       }
       co_return Status();
@@ -181,15 +258,21 @@ class BackupUpload {
     for (format::ObjectReference& pack : plan.superseded_packs) {
       *base_->add_superseded_objects() = std::move(pack);
     }
-    for (int index = plan.first_new_pack; index < plan.index.packs_size(); ++index) {
-      CO_RETURN_IF_ERROR(co_await add_pack(blocks.first_block, *plan.index.mutable_packs(index)));
+    if (plan.index.packs().empty()) {
+      co_return Status();
     }
-    co_return plan.index.packs().empty() ? Status()
-                                         : co_await add_index(number, std::move(plan.index));
+    format::Region& region = *manifest_.add_regions();
+    region.set_number(number);
+    region.set_etag_digest(compute_etag_digest(plan.index, plan.first_new_pack));
+    for (int index = plan.first_new_pack; index < plan.index.packs_size(); ++index) {
+      CO_RETURN_IF_ERROR(co_await add_pack(region, *plan.index.mutable_packs(index)));
+    }
+    co_return co_await add_index(region, std::move(plan.index));
   }
 
   // The identifier determines the contents, so another attempt finds the same pack.
-  Task<Status> add_pack(uint64_t first_block, format::Pack& pack) {
+  Task<Status> add_pack(format::Region& region, format::Pack& pack) {
+    const uint64_t first_block = region.number() * kRegionBlockCount;
     std::vector<BlockInterval> extents;
     for (const PackExtent& extent : decode_extents(pack)) {
       const uint64_t block = first_block + extent.region_offset;
@@ -204,8 +287,8 @@ class BackupUpload {
     if (options_.report_progress) {
       options_.report_progress(extents.front().first_block * kBlockSize, backup_.size_bytes());
     }
-    new_ids_.insert(id);
-    const bool is_leftover = leftover_ids_.erase(id) != 0;
+    new_objects_.push_back({id, &region});
+    const bool is_leftover = leftovers_.erase(id) != 0;
     Semaphore::Permit permit = co_await repository_.get_window().acquire(size);
     co_return co_await uploads_.start_transfer(
         size, upload_pack(format_data_name(history_.volume_id, pack.object()), std::move(extents),
@@ -224,18 +307,17 @@ class BackupUpload {
     co_return co_await repository_.ensure_object(std::move(name), std::move(data));
   }
 
-  Task<Status> add_index(uint64_t number, format::RegionIndex index) {
-    format::Region& region = *manifest_.add_regions();
-    region.set_number(number);
+  Task<Status> add_index(format::Region& region, format::RegionIndex index) {
     std::string contents = index.SerializeAsString();
     if (contents.size() <= kMaxInlineIndexSize) {
       *region.mutable_index() = std::move(index);
       co_return Status();
     }
-    const std::string id = repository_.derive_id(fmt::format("index {} {}", number, contents));
+    const std::string id =
+        repository_.derive_id(fmt::format("index {} {}", region.number(), contents));
     *region.mutable_object() = make_reference(id);
-    new_ids_.insert(id);
-    leftover_ids_.erase(id);
+    new_objects_.push_back({id});
+    leftovers_.erase(id);
     const uint64_t size = contents.size();
     co_return co_await uploads_.start_transfer(
         size, repository_.ensure_object(format_data_name(history_.volume_id, region.object()),
@@ -243,10 +325,7 @@ class BackupUpload {
   }
 
   format::ObjectReference make_reference(const std::string& id) const {
-    format::ObjectReference reference;
-    reference.set_sequence(backup_.sequence());
-    reference.set_id(id);
-    return reference;
+    return make_object_reference(backup_.sequence(), id);
   }
 
   Repository& repository_;
@@ -258,8 +337,8 @@ class BackupUpload {
   format::Backup* base_ = nullptr;  // In `manifest_`.
   std::map<uint64_t, format::Region> base_regions_;
   ObjectListing base_objects_{repository_, history_.volume_id};
-  ObjectIdSet leftover_ids_;  // Of earlier attempts, and unused so far.
-  ObjectIdSet new_ids_;       // The objects of this sequence that the backup uses.
+  EtagsById leftovers_;                 // Of earlier attempts, and unused so far.
+  std::vector<NewObject> new_objects_;  // The objects of this sequence that the backup uses.
   TransferWindow uploads_{Repository::kWindowSize};
 };
 

@@ -26,9 +26,9 @@ struct CreatedBackup {
 // Adds `source` to a repository that its cluster has claimed, or finds it there. It uploads the
 // blocks that differ from the volume's newest backup, or all if that one's snapshot is gone, except
 // for those that an earlier attempt has uploaded. It also uploads the blocks of objects that the
-// repository has lost, so that no backup expires for one that lacks an object. It may be cancelled
-// at any point. Fails with kAlreadyExists if another snapshot of the volume has a backup of that
-// name.
+// repository has lost, and of damaged packs: it downloads those whose ETag has changed, and each
+// other one once in 30 days. It may be cancelled at any point. Fails with kAlreadyExists if another
+// snapshot of the volume has a backup of that name.
 Task<Result<CreatedBackup>> create_backup(Repository& repository, SnapshotSource& source,
                                           CreationOptions options);
 

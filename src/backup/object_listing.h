@@ -1,16 +1,10 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "backup/repository.h"
 
 namespace caldera::backup {
-
-using ObjectIdSet = std::set<std::string>;
-
-Task<Result<ObjectIdSet>> list_object_ids(Repository& repository, uint64_t volume_id,
-                                          uint64_t sequence);
 
 // Tells which packs and indexes of a volume exist, with one listing for each sequence.
 class ObjectListing {
@@ -21,10 +15,13 @@ class ObjectListing {
   // Fails with kNotFound if `object` is not listed.
   Task<Status> check_listed(const format::ObjectReference& object);
 
+  // Returns the term of `object` in Region.etag_digest. Requires a successful check_listed().
+  uint64_t compute_etag_digest(const format::ObjectReference& object) const;
+
  private:
   Repository& repository_;
   uint64_t volume_id_;
-  std::map<uint64_t, ObjectIdSet> ids_by_sequence_;
+  std::map<uint64_t, EtagsById> objects_by_sequence_;
 };
 
 }  // namespace caldera::backup

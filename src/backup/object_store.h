@@ -1,12 +1,15 @@
 #pragma once
 
+#include <map>
 #include <stop_token>
 #include <string>
-#include <vector>
 
 #include "base/result.h"
 
 namespace caldera::backup {
+
+// The ETag of each entry, which changes with an object's contents. It is empty for a directory.
+using EtagsByName = std::map<std::string, std::string>;
 
 // Named objects. Reads and listings show every completed change. The calls block, are
 // thread-safe, and return early after a stop request. A failed change may have taken effect.
@@ -29,8 +32,8 @@ class ObjectStore {
   virtual Result<std::string> read_object(const std::string& name, std::stop_token stop) = 0;
 
   // Returns the distinct components that follow "`directory`/" in the names of objects.
-  virtual Result<std::vector<std::string>> list_directory(const std::string& directory,
-                                                          std::stop_token stop) = 0;
+  virtual Result<EtagsByName> list_directory(const std::string& directory,
+                                             std::stop_token stop) = 0;
 
   // Succeeds if the object does not exist.
   virtual Status delete_object(const std::string& name, std::stop_token stop) = 0;

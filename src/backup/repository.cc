@@ -141,7 +141,7 @@ Task<Result<std::string>> Repository::read_object(std::string name) {
   });
 }
 
-Task<Result<std::vector<std::string>>> Repository::list_directory(std::string directory) {
+Task<Result<EtagsByName>> Repository::list_directory(std::string directory) {
   return executor_.call_function(
       [store = store_, directory = std::move(directory)](std::stop_token stop) {
         return store->list_directory(directory, std::move(stop));
@@ -160,9 +160,9 @@ Task<Status> Repository::delete_objects(std::vector<std::string> names) {
 }
 
 Task<Result<std::vector<uint64_t>>> Repository::list_numbers(std::string directory) {
-  CO_ASSIGN_OR_RETURN(const auto names, co_await list_directory(std::move(directory)));
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await list_directory(std::move(directory)));
   std::vector<uint64_t> numbers;
-  for (const std::string& name : names) {
+  for (const auto& [name, etag] : entries) {
     if (is_hexadecimal(name, 16)) {
       std::from_chars(name.data(), name.data() + name.size(), numbers.emplace_back(), 16);
     }
@@ -220,20 +220,25 @@ Status check_same_cluster(const Repository& repository, std::string_view stored_
   return {};
 }
 
-Task<Result<std::vector<format::ObjectReference>>> list_data_objects(Repository& repository,
-                                                                     uint64_t volume_id,
-                                                                     uint64_t sequence) {
-  CO_ASSIGN_OR_RETURN(const auto names,
+Task<Result<EtagsById>> list_data_objects(Repository& repository, uint64_t volume_id,
+                                          uint64_t sequence) {
+  CO_ASSIGN_OR_RETURN(const auto entries,
                       co_await repository.list_directory(format_data_directory(volume_id) + "/" +
                                                          format_number(sequence)));
-  std::vector<format::ObjectReference> objects;
-  for (const std::string& name : names) {
+  EtagsById objects;
+  for (const auto& [name, etag] : entries) {
     if (is_hexadecimal(name, 32)) {
-      objects.emplace_back().set_sequence(sequence);
-      objects.back().set_id(boost::algorithm::unhex(name));
+      objects.emplace(boost::algorithm::unhex(name), etag);
     }
   }
   co_return objects;
+}
+
+format::ObjectReference make_object_reference(uint64_t sequence, const std::string& id) {
+  format::ObjectReference reference;
+  reference.set_sequence(sequence);
+  reference.set_id(id);
+  return reference;
 }
 
 }  // namespace caldera::backup

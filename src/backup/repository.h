@@ -49,7 +49,7 @@ class Repository {
   // See ObjectStore and decode_object() for the errors.
   Task<Status> create_object(std::string name, std::string plaintext);
   Task<Result<std::string>> read_object(std::string name);
-  Task<Result<std::vector<std::string>>> list_directory(std::string directory);
+  Task<Result<EtagsByName>> list_directory(std::string directory);
   Task<Status> delete_objects(std::vector<std::string> names);
 
   // For an object whose name determines its contents. One that exists may be the rest of an
@@ -108,9 +108,12 @@ std::string format_name_entry(const Repository& repository, const format::Backup
 Status check_same_cluster(const Repository& repository, std::string_view stored_uuid,
                           std::string_view cluster_uuid);
 
+using EtagsById = std::map<std::string, std::string>;
+
 // Returns the packs and indexes that were written for the manifest `sequence`.
-Task<Result<std::vector<format::ObjectReference>>> list_data_objects(Repository& repository,
-                                                                     uint64_t volume_id,
-                                                                     uint64_t sequence);
+Task<Result<EtagsById>> list_data_objects(Repository& repository, uint64_t volume_id,
+                                          uint64_t sequence);
+
+format::ObjectReference make_object_reference(uint64_t sequence, const std::string& id);
 
 }  // namespace caldera::backup

@@ -31,30 +31,31 @@ class S3Store final : public ObjectStore {
     return std::move(response.body);
   }
 
-  Result<std::vector<std::string>> list_directory(const std::string& directory,
-                                                  std::stop_token stop) override {
+  Result<EtagsByName> list_directory(const std::string& directory, std::stop_token stop) override {
     const std::string prefix = get_address(directory).key + "/";
     S3Request request{
         "GET", {address_.bucket}, {{"delimiter", "/"}, {"list-type", "2"}, {"prefix", prefix}}};
     request.result_element = "ListBucketResult";
-    std::vector<std::string> names;
+    EtagsByName entries;
     while (true) {
       ASSIGN_OR_RETURN(const S3Response page, send_s3_request(options_, request, stop));
       const auto find_values = [&](const std::string& path) {
         return find_xml_values(page.body, "ListBucketResult." + path);
       };
-      for (const char* const path : {"Contents.Key", "CommonPrefixes.Prefix"}) {
-        ASSIGN_OR_RETURN(const auto keys, find_values(path));
-        for (const std::string& key : keys) {
-          if (key.starts_with(prefix)) {
-            names.push_back(
-                key.substr(prefix.size(), key.find('/', prefix.size()) - prefix.size()));
-          }
+      ASSIGN_OR_RETURN(auto keys, find_values("Contents.Key"));
+      ASSIGN_OR_RETURN(auto etags, find_values("Contents.ETag"));
+      ASSIGN_OR_RETURN(const auto directories, find_values("CommonPrefixes.Prefix"));
+      keys.insert(keys.end(), directories.begin(), directories.end());
+      etags.resize(keys.size());
+      for (size_t index = 0; index < keys.size(); ++index) {
+        if (const std::string& key = keys[index]; key.starts_with(prefix)) {
+          entries.emplace(key.substr(prefix.size(), key.find('/', prefix.size()) - prefix.size()),
+                          std::move(etags[index]));
         }
       }
       ASSIGN_OR_RETURN(const auto is_truncated, find_values("IsTruncated"));
       if (is_truncated == std::vector<std::string>{"false"}) {
-        return names;
+        return entries;
       }
       ASSIGN_OR_RETURN(const auto tokens, find_values("NextContinuationToken"));
       if (tokens.empty() || tokens.front() == request.query["continuation-token"]) {

@@ -9,6 +9,15 @@
 namespace caldera::backup {
 namespace {
 
+// An S3 server refuses the signature of a writer whose clock is further from its own.
+constexpr Duration kMaxClockSkew = 15min;
+
+int64_t get_snapshot_time_ms(const format::Manifest& manifest, const format::Backup& backup) {
+  const auto corrected = manifest.corrected_times_ms().find(backup.sequence());
+  return corrected == manifest.corrected_times_ms().end() ? backup.created_at_ms()
+                                                          : corrected->second;
+}
+
 // They are deleted after the garbage, so they show that a deletion is unfinished.
 std::vector<std::string> list_obsolete_manifests(const VolumeHistory& history) {
   std::vector<std::string> names;
@@ -59,8 +68,9 @@ Task<Status> delete_unused_objects(Repository& repository, const VolumeHistory& 
     CO_ASSIGN_OR_RETURN(const auto objects,
                         co_await list_data_objects(repository, history.volume_id, sequence));
     std::vector<std::string> names;
-    for (const format::ObjectReference& object : objects) {
-      if (std::string name = format_data_name(history.volume_id, object);
+    for (const auto& [id, etag] : objects) {
+      if (std::string name =
+              format_data_name(history.volume_id, make_object_reference(sequence, id));
           !used_names.contains(name)) {
         names.push_back(std::move(name));
       }
@@ -74,6 +84,7 @@ Task<Status> delete_unused_objects(Repository& repository, const VolumeHistory& 
 Task<Status> attempt_expiry(Repository& repository, uint32_t keep_count, VolumeHistory& history,
                             std::vector<format::Backup>& expired) {
   format::Manifest manifest = make_next_manifest(history);
+  correct_future_times(manifest);
   expire_oldest_backups(manifest, keep_count);
   const auto& backups = history.manifest.backups();
   const std::vector<format::Backup> removed(backups.begin(),
@@ -162,15 +173,25 @@ format::Manifest make_next_manifest(const VolumeHistory& history) {
   format::Manifest manifest;
   manifest.set_cluster_uuid(history.manifest.cluster_uuid());
   *manifest.mutable_backups() = history.manifest.backups();
+  *manifest.mutable_corrected_times_ms() = history.manifest.corrected_times_ms();
   if (!list_obsolete_manifests(history).empty()) {
     *manifest.mutable_garbage() = history.manifest.garbage();
   }
   return manifest;
 }
 
+void correct_future_times(format::Manifest& manifest) {
+  const int64_t max_time_ms = (get_wall_time() + kMaxClockSkew).time_since_epoch() / 1ms;
+  for (const format::Backup& backup : manifest.backups()) {
+    if (get_snapshot_time_ms(manifest, backup) > max_time_ms) {
+      (*manifest.mutable_corrected_times_ms())[backup.sequence()] = max_time_ms;
+    }
+  }
+}
+
 const format::Backup& find_newest_backup(const format::Manifest& manifest) {
-  return *std::ranges::max_element(manifest.backups(), {}, [](const format::Backup& backup) {
-    return std::pair(backup.created_at_ms(), backup.sequence());
+  return *std::ranges::max_element(manifest.backups(), {}, [&](const format::Backup& backup) {
+    return std::pair(get_snapshot_time_ms(manifest, backup), backup.sequence());
   });
 }
 
@@ -192,12 +213,13 @@ void expire_oldest_backups(format::Manifest& manifest, uint32_t keep_count) {
   int count = 0;
   for (auto oldest = backups.begin(); oldest != backups.end(); ++oldest, ++count) {
     const auto successor_count = std::count_if(oldest + 1, backups.end(), [&](const auto& other) {
-      return other.created_at_ms() >= oldest->created_at_ms();
+      return get_snapshot_time_ms(manifest, other) >= get_snapshot_time_ms(manifest, *oldest);
     });
     if (std::cmp_less(successor_count, keep_count)) {
       break;
     }
     manifest.mutable_garbage()->MergeFrom(oldest->superseded_objects());
+    manifest.mutable_corrected_times_ms()->erase(oldest->sequence());
   }
   manifest.mutable_backups()->DeleteSubrange(0, count);
 }

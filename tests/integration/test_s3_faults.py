@@ -212,3 +212,13 @@ def test_authority_replaces_the_certificates_of_the_system(scratch_directory):
                  system_directory, BINARY, "backup", "list", REPOSITORY, "--s3-config",
                  config_path], capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
             assert expected in result.stderr
+
+
+def test_backup_after_the_damage_of_a_pack_is_restorable(cluster, server):
+    cluster.run("backup", "create", "vm@first", REPOSITORY)
+    server.damage_largest_object()
+    cluster.run("snapshot", "create", "vm@second")
+
+    cluster.run("backup", "create", "vm@second", REPOSITORY)
+
+    cluster.run("backup", "restore", f"{REPOSITORY}/vm@second", "restored")

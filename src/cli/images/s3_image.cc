@@ -53,7 +53,7 @@ Status check_no_other_lock(const S3Options& options, const S3Address& address,
   ASSIGN_OR_RETURN(const auto entries, call_until_interrupted([&](const std::stop_token& stop) {
                      return store->list_directory(directory, stop);
                    }));
-  for (const std::string& entry : entries) {
+  for (const auto& [entry, etag] : entries) {
     if (entry != own_entry) {
       return make_error(ErrorCode::kAlreadyExists,
                         "another export is completing {}; if none is running, delete {}/{}",

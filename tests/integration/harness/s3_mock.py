@@ -91,6 +91,7 @@ class S3Mock:
 
     def __init__(self, page_size=1000, tls_context=None):
         self.objects, self.uploads, self.hook = {}, {}, None
+        self.stale_etags = {}  # By key: what listings show instead of the contents' digest.
         self.page_size = page_size
         self.lock = threading.RLock()
         self.server = Server(("127.0.0.1", 0), RequestHandler)
@@ -110,6 +111,14 @@ class S3Mock:
     def list_keys(self, prefix=""):
         with self.lock:
             return sorted(key for key in self.objects if key.startswith(prefix))
+
+    def damage_largest_object(self, keeps_etag=False):
+        key = max(self.list_keys(), key=lambda name: len(self.objects[name]))
+        contents = bytearray(self.objects[key])
+        if keeps_etag:
+            self.stale_etags[key] = compute_etag(contents)
+        contents[len(contents) // 2] ^= 1
+        self.objects[key] = bytes(contents)
 
     def answer_request(self, request):
         hook = self.hook
@@ -178,6 +187,9 @@ class S3Mock:
         if is_truncated:
             text += f"<NextContinuationToken>+/{page[-1].encode().hex()}==</NextContinuationToken>"
         for entry in page:
-            text += (f"<CommonPrefixes><Prefix>{escape(entry)}</Prefix></CommonPrefixes>"
-                     if entry.endswith("/") else f"<Contents><Key>{escape(entry)}</Key></Contents>")
+            if entry.endswith("/"):
+                text += f"<CommonPrefixes><Prefix>{escape(entry)}</Prefix></CommonPrefixes>"
+            else:
+                etag = self.stale_etags.get(entry) or compute_etag(self.objects[entry])
+                text += f"<Contents><Key>{escape(entry)}</Key><ETag>{etag}</ETag></Contents>"
         return Response(200, XML_DECLARATION + (text + "</ListBucketResult>").encode())

@@ -6,13 +6,10 @@ from test_s3_faults import REPOSITORY, cluster, server
 __all__ = ["cluster", "server"]  # Fixtures.
 
 
-@expect_failure("a backup shares a pack without reading it", is_strict=True)
-def test_backup_after_the_damage_of_a_pack_is_restorable(cluster, server):
+@expect_failure("a pack with an unchanged ETag is read once in 30 days", is_strict=True)
+def test_backup_after_silent_damage_of_a_pack_is_restorable(cluster, server):
     cluster.run("backup", "create", "vm@first", REPOSITORY)
-    key = max(server.list_keys(), key=lambda name: len(server.objects[name]))
-    contents = bytearray(server.objects[key])
-    contents[len(contents) // 2] ^= 1
-    server.objects[key] = bytes(contents)
+    server.damage_largest_object(keeps_etag=True)
     cluster.run("snapshot", "create", "vm@second")
 
     cluster.run("backup", "create", "vm@second", REPOSITORY)

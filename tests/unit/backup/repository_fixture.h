@@ -10,6 +10,7 @@
 #include "backup/backup_creation.h"
 #include "backup/backup_download.h"
 #include "backup/region_index.h"
+#include "base/checksum.h"
 #include "support/simulator.h"
 
 namespace caldera::backup {
@@ -40,20 +41,22 @@ class MemoryStore final : public ObjectStore {
     if (!objects.contains(name)) {
       return make_error(ErrorCode::kNotFound, "{} is missing", name);
     }
+    data_read_count += name.starts_with("data/") ? 1 : 0;
     return objects.at(name);
   }
 
-  Result<std::vector<std::string>> list_directory(const std::string& directory,
-                                                  std::stop_token /*stop*/) override {
+  Result<EtagsByName> list_directory(const std::string& directory,
+                                     std::stop_token /*stop*/) override {
     RETURN_IF_ERROR(inject_failure());
-    std::set<std::string> names;
+    EtagsByName entries;
     const size_t length = directory.size() + 1;
     for (const auto& [name, contents] : objects) {
       if (name.starts_with(directory + "/")) {
-        names.insert(name.substr(length, name.find('/', length) - length));
+        entries.emplace(name.substr(length, name.find('/', length) - length),
+                        has_etags ? std::to_string(compute_checksum(to_bytes(contents))) : "");
       }
     }
-    return std::vector(names.begin(), names.end());
+    return entries;
   }
 
   Status delete_object(const std::string& name, std::stop_token /*stop*/) override {
@@ -70,6 +73,8 @@ class MemoryStore final : public ObjectStore {
   std::map<std::string, std::string> objects;
   size_t creation_count = 0;
   bool overwrites_objects = false;
+  bool has_etags = true;
+  size_t data_read_count = 0;
   std::function<bool()> should_fail;
 
  private:

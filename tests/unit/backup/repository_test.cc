@@ -17,6 +17,22 @@ class RepositoryTest : public testing::Test, public RepositoryFixture {
     EXPECT_TRUE(run(expire_backups(repository, kVolumeId, kMaxBackupCount)));
     return count - store->objects.size();
   }
+
+  // Advances the clock by `delay`, and backs up a snapshot whose time is off by `clock_error`.
+  std::string back_up_after(Duration delay, uint32_t keep_count, Duration clock_error = {}) {
+    std::string name = take_snapshot();
+    snapshots[name].description.set_created_at_ms(
+        (run(advance_wall_time(delay)) + clock_error).time_since_epoch() / 1ms);
+    EXPECT_TRUE(run(back_up(name, {.keep_count = keep_count})));
+    return name;
+  }
+
+  static Task<WallTime> advance_wall_time(Duration delay) {
+    co_await sleep_for(delay);
+    co_return get_wall_time();
+  }
+
+  void damage_first_pack() { store->objects.lower_bound("data/")->second.back() ^= 1; }
 };
 
 TEST(ObjectCodecTest, EveryDamageAndEveryOtherKeyOrNameIsDetected) {
@@ -224,6 +240,48 @@ TEST_F(RepositoryTest, BackupAfterAMissingObjectRestores) {
     ASSERT_TRUE(created && created->backup.is_incremental());
     EXPECT_THAT(expect_all_backups_restore(), ElementsAre(name)) << object;
   }
+}
+
+TEST_F(RepositoryTest, BackupReplacesAPackWhoseEtagHasChanged) {
+  write_blocks(0, 2 * uint64_t{kMaxPackBlockCount});
+  write_blocks(kRegionBlockCount, 1);
+  for (uint64_t block = 0; block < 3; ++block) {
+    write_blocks(block, 1);
+    back_up_after(1s, 1);
+  }
+  EXPECT_EQ(store->data_read_count, 0);
+  damage_first_pack();
+  const std::string name = back_up_after(1s, 1);
+  EXPECT_THAT(expect_all_backups_restore(), ElementsAre(name));
+  EXPECT_EQ(delete_leaked_objects(), 0);
+  store->data_read_count = 0;
+  back_up_after(1s, 1);
+  EXPECT_EQ(store->data_read_count, 0);
+}
+
+TEST_F(RepositoryTest, BackupsOfThirtyDaysVerifyEachSharedPackOnce) {
+  store->has_etags = false;
+  write_blocks(0, 8 * uint64_t{kMaxPackBlockCount});
+  back_up_after(0s, 1);
+  damage_first_pack();
+  for (int day = 0; day < 30; ++day) {
+    back_up_after(24h, 1);
+  }
+  EXPECT_THAT(store->data_read_count, testing::AnyOf(8, 9));  // The replacement may be due too.
+  EXPECT_EQ(expect_all_backups_restore().size(), 1);
+}
+
+TEST_F(RepositoryTest, SnapshotWithAFutureTimeExpires) {
+  back_up_after(0s, 2, 24h * 365);
+  const std::string second = back_up_after(1h, 2);
+  const std::string third = back_up_after(1h, 2);
+  EXPECT_THAT(expect_all_backups_restore(), ElementsAre(second, third));
+}
+
+TEST_F(RepositoryTest, LateBackupDoesNotDisplaceASnapshotWithAFutureTime) {
+  const std::string newest = back_up_after(0s, 1, 24h * 365);
+  const std::string late = back_up_after(1h, 1, -2h);
+  EXPECT_THAT(expect_all_backups_restore(), ElementsAre(newest, late));
 }
 
 TEST_F(RepositoryTest, TruncatedObjectsOfAnEarlierAttemptAreReplaced) {

@@ -1,6 +1,7 @@
 // HTTP/1.1 messages, without their transport.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -35,6 +36,8 @@ struct HttpRequest {
   std::optional<std::string> idempotency_key;  // The value of the header Idempotency-Key.
   std::string body;
   std::string peer;
+  // Until the handler calls it, a full server may cancel the handler and close the connection.
+  std::function<void()> mark_authenticated = [] {};
 };
 
 struct HttpResponse {

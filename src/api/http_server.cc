@@ -55,7 +55,9 @@ Task<HttpResponse> call_handler(const HttpHandler& handler, const HttpRequest& r
 
 class Connection {
  public:
-  Connection(Stream& stream, const HttpLimits& limits) : stream_(stream), limits_(limits) {}
+  Connection(Stream& stream, const HttpLimits& limits,
+             ConnectionScope::AuthenticationCallback mark_authenticated)
+      : stream_(stream), limits_(limits), mark_authenticated_(std::move(mark_authenticated)) {}
 
   // Returns whether the connection can carry another request.
   Task<bool> serve_request(const HttpHandler& handler) {
@@ -79,7 +81,8 @@ class Connection {
                                                      ? std::nullopt
                                                      : std::optional<std::string>(key->value()),
                               .body = std::move(message.body()),
-                              .peer = stream_.get_peer_name()};
+                              .peer = stream_.get_peer_name(),
+                              .mark_authenticated = mark_authenticated_};
     std::optional<HttpResponse> response;
     if (message.method() == http::verb::get) {
       response = co_await run_until_closed(call_handler(handler, request));
@@ -181,12 +184,14 @@ class Connection {
 
   Stream& stream_;
   const HttpLimits& limits_;
+  ConnectionScope::AuthenticationCallback mark_authenticated_;
   std::string input_;
 };
 
 Task<> serve_connection(std::unique_ptr<Stream> stream, const HttpHandler& handler,
-                        const HttpLimits& limits) {
-  Connection connection(*stream, limits);
+                        const HttpLimits& limits,
+                        ConnectionScope::AuthenticationCallback mark_authenticated) {
+  Connection connection(*stream, limits, std::move(mark_authenticated));
   while (co_await connection.serve_request(handler)) {
   }
 }
@@ -194,10 +199,11 @@ Task<> serve_connection(std::unique_ptr<Stream> stream, const HttpHandler& handl
 }  // namespace
 
 Task<> serve_http(std::unique_ptr<Listener> listener, HttpHandler handler, HttpLimits limits) {
-  TaskScope connections;
+  ConnectionScope connections;
   co_await accept_connections(*listener, connections,
-                              [&](std::unique_ptr<Stream> stream) {
-                                return serve_connection(std::move(stream), handler, limits);
+                              [&](std::unique_ptr<Stream> stream, auto callback) {
+                                return serve_connection(std::move(stream), handler, limits,
+                                                        std::move(callback));
                               },
                               {.max_handler_count = limits.max_connection_count,
                                .dropped_connections = &kConnectionsRejected});

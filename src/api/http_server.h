@@ -11,7 +11,7 @@
 namespace caldera::api {
 
 struct HttpLimits {
-  size_t max_connection_count = 1024;  // Further connections are closed at once.
+  size_t max_connection_count = 1024;  // See AcceptLimit.
   uint32_t max_header_size = 8 * kKiB;
   uint32_t max_body_size = 16 * kKiB;
   Duration request_timeout = 10s;  // To receive a whole request. Includes idle time before it.

@@ -43,6 +43,16 @@ Task<OpenedDevice> tag_refusal(const ClusterClient& cluster, Task<OpenedDevice> 
   co_return device;
 }
 
+// kConflict names the holder of an attachment, to which the connection is then forwarded.
+Task<OpenedDevice> report_authentication(
+    Task<OpenedDevice> opening, const ConnectionScope::AuthenticationCallback& mark_authenticated) {
+  OpenedDevice device = co_await std::move(opening);
+  if (device || has_error(device, ErrorCode::kConflict)) {
+    mark_authenticated();
+  }
+  co_return device;
+}
+
 }  // namespace
 
 Gateway::Gateway(Runtime runtime, Network& client_network, GatewayOptions options,
@@ -87,11 +97,14 @@ Task<> Gateway::adopt_connection(std::unique_ptr<Stream> stream, nbd::Handshake 
 }
 
 void Gateway::add_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake) {
-  if (connections_.size() >= kMaxConnectionCount) {
+  if (connections_.size() >= kMaxConnectionCount && !connections_.evict_connection()) {
     log_warning("NBD connection refused",
                 {{"peer", stream->get_peer_name()}, {"limit", kMaxConnectionCount}});
   } else if (!is_stopped_) {
-    connections_.spawn(serve_connection(std::move(stream), std::move(handshake)));
+    const std::string peer_name = stream->get_peer_name();
+    connections_.spawn(peer_name, [&](ConnectionScope::AuthenticationCallback callback) {
+      return serve_connection(std::move(stream), std::move(handshake), std::move(callback));
+    });
   }
 }
 
@@ -117,9 +130,11 @@ Task<> Gateway::stop() {
   co_await sessions_.shut_down(get_time() + kStopTimeout);
 }
 
-Task<> Gateway::serve_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake) {
-  const nbd::DeviceOpener opener = [this](std::string export_name) {
-    return tag_refusal(cluster_, open_device(std::move(export_name)));
+Task<> Gateway::serve_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake,
+                                 ConnectionScope::AuthenticationCallback mark_authenticated) {
+  const nbd::DeviceOpener opener = [&](std::string export_name) {
+    return report_authentication(tag_refusal(cluster_, open_device(std::move(export_name))),
+                                 mark_authenticated);
   };
   std::optional<OpenedDevice> first_device;
   if (!options_.group.name.empty()) {

@@ -6,6 +6,7 @@
 #include "gateway/background_pool.h"
 #include "gateway/storage_access_probe.h"
 #include "gateway/volume_device.h"
+#include "runtime/connection_scope.h"
 
 namespace caldera {
 
@@ -37,7 +38,8 @@ class Gateway {
 
  private:
   void add_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake);
-  Task<> serve_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake);
+  Task<> serve_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake,
+                          ConnectionScope::AuthenticationCallback mark_authenticated);
   Task<Result<std::unique_ptr<nbd::BlockDevice>>> open_device(std::string export_name);
   Task<> run_new_volume(std::shared_ptr<OpenVolume> open_volume);
   Task<> run_volume(std::shared_ptr<OpenVolume> open_volume);
@@ -60,7 +62,7 @@ class Gateway {
   HashMap<std::string, std::weak_ptr<OpenVolume>> volumes_;  // By OpenVolume::key.
   bool is_stopped_ = false;
   TaskScope volume_tasks_;
-  TaskScope connections_;
+  ConnectionScope connections_;
   TaskScope isolation_monitor_;
 };
 

@@ -24,12 +24,12 @@ Task<> run_handshake(std::unique_ptr<Stream> stream, const ConnectionHandler& ha
 
 Task<> accept_nbd_clients(std::unique_ptr<Listener> listener, ConnectionHandler handler,
                           TlsStarter start_tls) {
-  TaskScope handshakes;
+  ConnectionScope handshakes;
   co_await accept_connections(*listener, handshakes,
-                              [&](std::unique_ptr<Stream> stream) {
+                              [&](std::unique_ptr<Stream> stream, const auto& /*callback*/) {
                                 return run_handshake(std::move(stream), handler, start_tls);
                               },
-                              {.max_handler_count = kMaxHandshakeCount, .evicts_oldest = true});
+                              {.max_handler_count = kMaxHandshakeCount});
 }
 
 }  // namespace caldera

@@ -34,12 +34,13 @@ Task<Result<proto::RevocationList>> get_revocations(const ServerState& server,
   co_return encode_revocations(server.network.get_revocations());
 }
 
-Task<> serve_connection(ServerState& server, std::unique_ptr<Stream> stream) {
+Task<> serve_connection(ServerState& server, std::unique_ptr<Stream> stream,
+                        ConnectionScope::AuthenticationCallback mark_authenticated) {
   if (server.options.requires_revocations && !server.network.are_revocations_loaded()) {
     kConnectionsRejected.add();
     co_return;
   }
-  ServerConnection connection(server, std::move(stream));
+  ServerConnection connection(server, std::move(stream), std::move(mark_authenticated));
   co_await connection.serve();
 }
 

@@ -40,9 +40,11 @@ void Responder::send_error(const Error& error) {
   *this = {};
 }
 
-ServerConnection::ServerConnection(ServerState& server, std::unique_ptr<Stream> stream)
+ServerConnection::ServerConnection(ServerState& server, std::unique_ptr<Stream> stream,
+                                   ConnectionScope::AuthenticationCallback mark_authenticated)
     : server_(server),
       stream_(std::move(stream)),
+      mark_authenticated_(std::move(mark_authenticated)),
       reader_(*stream_),
       handshake_deadline_(get_time() + server.options.handshake_timeout),
       heartbeat_timer_([this] { send_frame({.kind = FrameKind::kHeartbeat}, {}); }),
@@ -132,6 +134,7 @@ Task<Status> ServerConnection::read_requests() {
 }
 
 void ServerConnection::handle_first_header() {
+  mark_authenticated_();
   responder_context_->caller_role = stream_->get_peer_identity().role;
   // One loop iteration with the requests of thousands of control clients would delay commits, and
   // outlast an election timeout.

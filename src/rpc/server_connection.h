@@ -6,6 +6,7 @@
 
 #include "rpc/frame.h"
 #include "rpc/server.h"
+#include "runtime/connection_scope.h"
 #include "runtime/lazy_timer.h"
 #include "runtime/semaphore.h"
 #include "runtime/task_scope.h"
@@ -27,14 +28,15 @@ struct ServerState {
   std::function<Result<proto::RevocationList>()> get_stored_revocations;  // Optional.
   std::unique_ptr<Listener> listener;
   TaskScope handlers;
-  TaskScope connections;
+  ConnectionScope connections;
   TaskScope acceptor;
 };
 
 // Reads the requests of one accepted Stream, and calls their handlers.
 class ServerConnection {
  public:
-  ServerConnection(ServerState& server, std::unique_ptr<Stream> stream);
+  ServerConnection(ServerState& server, std::unique_ptr<Stream> stream,
+                   ConnectionScope::AuthenticationCallback mark_authenticated);
   ~ServerConnection() { responder_context_->connection = nullptr; }
 
   // Finishes once the Stream has closed.
@@ -72,6 +74,7 @@ class ServerConnection {
 
   ServerState& server_;
   std::unique_ptr<Stream> stream_;
+  ConnectionScope::AuthenticationCallback mark_authenticated_;
   FrameReader reader_;
   boost::intrusive_ptr<ResponderContext> responder_context_{new ResponderContext};
   Instant handshake_deadline_;

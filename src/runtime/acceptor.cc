@@ -11,36 +11,58 @@ constexpr Duration kAcceptRetryDelay = 100ms;
 // delay its heartbeats beyond the election timeout.
 constexpr uint64_t kAcceptsPerLoopIteration = 4;
 
-// An error of accept() never evicts this many newest handlers, so that they have time to finish.
-constexpr size_t kMinRetainedHandlerCount = 64;
-
-}  // namespace
-
-Task<> accept_connections(Listener& listener, TaskScope& handlers, StreamHandler handler,
-                          AcceptLimit limit) {
+// `spawn_handler` takes each Stream. After an error, `release_descriptor()` returns whether it has
+// closed a connection.
+Task<> run_accept_loop(Listener& listener, auto spawn_handler, auto release_descriptor) {
   for (uint64_t accept_count = 0;; ++accept_count) {
     if (accept_count % kAcceptsPerLoopIteration == 0) {
       co_await yield_to_loop();
     }
     Result<std::unique_ptr<Stream>> stream = co_await listener.accept();
-    if (!stream && !(limit.evicts_oldest && handlers.size() > kMinRetainedHandlerCount)) {
+    if (stream) {
+      spawn_handler(*std::move(stream));
+    } else if (!release_descriptor()) {
       log_warning("connection not accepted",
                   {{"address", listener.get_address()}, {"error", stream.error()}});
       co_await sleep_for(kAcceptRetryDelay);
-      continue;
-    }
-    if (!stream || handlers.size() >= limit.max_handler_count) {
-      if (limit.dropped_connections != nullptr) {
-        limit.dropped_connections->add();
-      }
-      if (limit.evicts_oldest) {
-        handlers.cancel_oldest();
-      }
-    }
-    if (stream && handlers.size() < limit.max_handler_count) {
-      handlers.spawn(handler(*std::move(stream)));
     }
   }
+}
+
+}  // namespace
+
+Task<> accept_connections(Listener& listener, ConnectionScope& handlers,
+                          AuthenticatingHandler handler, AcceptLimit limit) {
+  const auto count_drop = [&] {
+    if (limit.dropped_connections != nullptr) {
+      limit.dropped_connections->add();
+    }
+  };
+  const auto spawn_handler = [&](std::unique_ptr<Stream> stream) {
+    if (handlers.size() >= limit.max_handler_count) {
+      count_drop();
+      if (!handlers.evict_connection()) {
+        return;
+      }
+    }
+    const std::string peer_name = stream->get_peer_name();
+    handlers.spawn(peer_name, [&handler, stream = std::move(stream)](auto callback) mutable {
+      return handler(std::move(stream), std::move(callback));
+    });
+  };
+  co_await run_accept_loop(listener, spawn_handler, [&] {
+    const bool has_evicted = handlers.evict_connection();
+    if (has_evicted) {
+      count_drop();
+    }
+    return has_evicted;
+  });
+}
+
+Task<> accept_connections(Listener& listener, TaskScope& handlers, StreamHandler handler) {
+  co_await run_accept_loop(
+      listener, [&](std::unique_ptr<Stream> stream) { handlers.spawn(handler(std::move(stream))); },
+      [] { return false; });
 }
 
 }  // namespace caldera

@@ -281,6 +281,19 @@ TEST_F(RpcTest, SilentConnectionLosesItsSlotAtHandshakeTimeout) {
   EXPECT_TRUE(call_echo());
 }
 
+TEST_F(RpcTest, SilentConnectionsDisplaceOnlyEachOther) {
+  constexpr size_t kMaxConnectionCount = 100;
+  start_server({.max_connection_count = kMaxConnectionCount});
+  ASSERT_TRUE(call_echo());
+  auto& streams = user.create<std::vector<std::unique_ptr<Stream>>>();
+  for (size_t index = 0; index < 2 * kMaxConnectionCount; ++index) {
+    streams.push_back(user.run(user.get_runtime().network.connect(node.get_address())).value());
+  }
+  Client& other = user.create<Client>(user.get_runtime());
+  EXPECT_TRUE(user.run(other.call(node.get_address(), kEcho, Message())));
+  EXPECT_TRUE(call_echo());
+}
+
 TEST_F(RpcTest, InputDuringAServerPausePostponesTheTimeout) {
   start_server();
   auto& stream = user.create<std::unique_ptr<Stream>>(

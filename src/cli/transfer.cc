@@ -45,6 +45,10 @@ Task<Result<TransferResult>> transfer_until_signal(management::Context context, 
 
 }  // namespace
 
+void limit_standard_stream_waits(const GlobalOptions& options) {
+  set_standard_stream_timeout(options.get_timeout(kStepTimeout));
+}
+
 Status run_transfer(const GlobalOptions& options, const TransferReport& report,
                     const TransferFactory& make_task) {
   ASSIGN_OR_RETURN(const TransferResult result,

@@ -27,6 +27,9 @@ struct TransferReport {
 Status run_transfer(const GlobalOptions& options, const TransferReport& report,
                     const TransferFactory& make_task);
 
+// Applies the timeout of a transfer to its waits for the standard input and output.
+void limit_standard_stream_waits(const GlobalOptions& options);
+
 // Creates the volume `name` from `image`, and erases `progress`.
 Task<Result<TransferResult>> import_volume(management::Context context, EventLoop& loop,
                                            management::Interruption interruption,

@@ -91,3 +91,23 @@ def test_transfer_waits_for_a_non_blocking_pipe(cluster, is_export):
             pipe.read() if is_export else pipe.write(DATA)
         message = process.communicate(timeout=TIMEOUT_SECONDS)[1].decode()
         assert process.returncode == 0, message
+
+
+@pytest.mark.parametrize("arguments", [
+    ["volume", "import", "-", "copy", "--size", str(BLOCK_SIZE)],
+    ["backup", "restore", "-", "copy"],
+    ["volume", "export", "vm", "-"],
+    ["backup", "create", "vm@first", "-"]], ids=lambda arguments: arguments[1])
+def test_timeout_ends_the_wait_for_a_pipe(cluster, arguments):
+    def has_timed_out():
+        command = [BINARY, "--config", cluster.directory / "client.toml", "--timeout", "3"]
+        with subprocess.Popen([*command, *arguments], stdin=subprocess.PIPE,
+                              stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+            try:
+                assert process.wait(TIMEOUT_SECONDS) == 1
+            finally:
+                process.kill()
+            return b"has transferred nothing" in process.stderr.read()
+
+    # On a busy machine, a request to the cluster can exceed the timeout first.
+    wait_until(has_timed_out, "the error names the pipe")

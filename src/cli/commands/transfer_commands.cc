@@ -63,6 +63,7 @@ Result<backup::S3Options> load_s3_options(const GlobalOptions& options,
 }
 
 Status run_import(const GlobalOptions& options, const Arguments& arguments) {
+  limit_standard_stream_waits(options);
   if (arguments.size_bytes.has_value() != (arguments.path == kStandardStreamName)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--size is required if FILE is \"-\", and invalid otherwise");
@@ -93,6 +94,7 @@ Status run_import(const GlobalOptions& options, const Arguments& arguments) {
 }
 
 Status run_export(const GlobalOptions& options, const Arguments& arguments) {
+  limit_standard_stream_waits(options);
   const TransferReport report{"Exported", arguments.name, arguments.path == kStandardStreamName};
   StreamImageWriter::StreamFactory open_stream;
   if (report.uses_standard_output) {
@@ -111,6 +113,7 @@ Status run_export(const GlobalOptions& options, const Arguments& arguments) {
 }
 
 Status run_create_backup(const GlobalOptions& options, const Arguments& arguments) {
+  limit_standard_stream_waits(options);
   RETURN_IF_ERROR(management::parse_snapshot_name(arguments.name));
   if (is_s3_address(arguments.path)) {
     if (arguments.base_path || arguments.is_base_trusted) {
@@ -173,6 +176,7 @@ Json make_backup_json(const BackupReader& backup) {
 }
 
 Status run_verify_backup(const GlobalOptions& options, const Arguments& arguments) {
+  limit_standard_stream_waits(options);
   if (is_s3_address(arguments.path)) {
     return verify_repository_backups(options, arguments);
   }
@@ -187,6 +191,7 @@ Status run_verify_backup(const GlobalOptions& options, const Arguments& argument
 }
 
 Status run_restore_backup(const GlobalOptions& options, const Arguments& arguments) {
+  limit_standard_stream_waits(options);
   if (is_s3_address(arguments.path)) {
     return restore_repository_backup(options, arguments);
   }

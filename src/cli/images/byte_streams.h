@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/bytes.h"
+#include "runtime/clock.h"
 
 namespace caldera::cli {
 
@@ -23,6 +24,9 @@ class OutputStream {
 
 // The result of a transfer, and of a stream's blocking call, after a termination signal.
 std::unexpected<Error> make_interruption_error();
+
+// A wait for the standard input or output then fails after `timeout` without a byte.
+void set_standard_stream_timeout(Duration timeout);
 
 // Both fail with kInvalidArgument for a terminal.
 Result<std::unique_ptr<OutputStream>> open_standard_output();

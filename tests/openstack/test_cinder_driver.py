@@ -290,6 +290,19 @@ def test_groups_are_snapshotted_and_cloned(cinder: CinderService, cluster: Clust
             assert read_text(cinder, volume) == b"%s %d" % (prefix, number)
 
 
+def test_deletion_of_an_interrupted_group_clone_removes_its_snapshots(cinder: CinderService,
+                                                                      cluster: Cluster) -> None:
+    source_group = cinder.add_group_row()
+    source = cinder.create_volume()
+    group = cinder.add_group_row(source_group_id=source_group.id)
+    cinder.add_volume_row(group_id=group.id, source_volid=source.id, status="error")
+    cluster.run("snapshot", "create", f"{source.name}@source-of-{group.id}")
+
+    cinder.manager.delete_group(cinder.context, group)
+
+    assert get_info(cluster, source)["snapshot_count"] == 0
+
+
 def test_capacity_is_reported(cinder: CinderService, cluster: Cluster) -> None:
     statistics = cinder.manager.driver.get_volume_stats(refresh=True)
     usable_gib = cluster.get_status()["raw_capacity_bytes"] * 8 / 11 / GIB

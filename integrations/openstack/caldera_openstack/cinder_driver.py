@@ -61,6 +61,10 @@ def get_snapshot_name(snapshot: objects.Snapshot) -> str:
     return f"group-snapshot-{group_id}" if group_id else str(snapshot.name)
 
 
+def get_source_snapshot_name(group: objects.Group) -> str:
+    return f"source-of-{group.id}"
+
+
 def get_snapshot_path(snapshot: objects.Snapshot) -> str:
     return f"/volumes/{snapshot.volume_name}/snapshots/{get_snapshot_name(snapshot)}"
 
@@ -350,7 +354,13 @@ class CalderaDriver(driver.CloneableImageVD, driver.BaseVD):
 
     def delete_group(self, context: Any, group: objects.Group,
                      volumes: Sequence[objects.Volume]) -> GroupUpdate:
+        """A clone of a group leaves snapshots of its sources if cinder-volume dies meanwhile."""
         for volume in volumes:
+            if group.source_group_id and volume.source_volid:
+                with contextlib.suppress(exception.VolumeNotFound), ignore_api_error("not_found"):
+                    source = objects.Volume.get_by_id(context, volume.source_volid)
+                    self._call_api("DELETE", f"/volumes/{source.name}/snapshots/"
+                                             f"{get_source_snapshot_name(group)}")
             self.delete_volume(volume)
         return None, None
 
@@ -362,7 +372,7 @@ class CalderaDriver(driver.CloneableImageVD, driver.BaseVD):
                               source_vols: Sequence[objects.Volume] | None = None) -> GroupUpdate:
         """`snapshots` or `source_vols` has the order of `volumes`."""
         if source_vols:
-            self._clone_volumes(volumes, source_vols, f"source-of-{group.id}")
+            self._clone_volumes(volumes, source_vols, get_source_snapshot_name(group))
         else:
             for volume, snapshot in zip(volumes, snapshots or [], strict=True):
                 self.create_volume_from_snapshot(volume, snapshot)

@@ -75,6 +75,7 @@ std::vector<NodeId> StorageLinkMonitor::list_unreachable_nodes() const {
   }
   if (untested_nodes_ && untested_nodes_->empty()) {
     nodes.emplace_back(kCompleteLinkReportMarker);
+    nodes.insert(nodes.end(), deferred_nodes_.begin(), deferred_nodes_.end());
   }
   return nodes;
 }
@@ -106,15 +107,40 @@ Task<> StorageLinkMonitor::probe_nodes_in_turn() {
       for (const NodeId suspect : detector_.get_probed_nodes()) {
         start_probe(suspect);
       }
+      if (index >= first_round_count) {
+        start_deferred_probes(interval / kFirstRoundProbeInterval);
+      }
     }
   }
 }
 
 void StorageLinkMonitor::start_probe(NodeId node) {
   if (!is_node_up(node)) {
-    untested_nodes_->erase(node);
+    defer_test(node);
   } else if (probed_nodes_.emplace(node, false).second) {
     tasks_.spawn(probe_until_answered(node));
+  }
+}
+
+void StorageLinkMonitor::start_deferred_probes(size_t max_count) {
+  std::erase_if(deferred_nodes_, [&](NodeId node) {
+    const StorageNode* const storage_node = cluster_.find_storage_node(node);
+    return storage_node == nullptr || storage_node->info.state() == proto::NODE_STATE_RETIRED;
+  });
+  std::vector<NodeId> nodes;
+  for (const NodeId node : deferred_nodes_) {
+    if (nodes.size() < max_count && is_node_up(node) && !probed_nodes_.contains(node)) {
+      nodes.push_back(node);
+    }
+  }
+  for (const NodeId node : nodes) {
+    start_probe(node);
+  }
+}
+
+void StorageLinkMonitor::defer_test(NodeId node) {
+  if (untested_nodes_->erase(node) != 0) {
+    deferred_nodes_.insert(node);
   }
 }
 
@@ -126,6 +152,8 @@ void StorageLinkMonitor::start_host_probes(NodeId failed_node) {
     if (get_host_domain(id, node.info) == host && !probed_nodes_.contains(id)) {
       if (untested_nodes_->contains(failed_node)) {
         untested_nodes_->insert(id);
+      } else if (deferred_nodes_.contains(failed_node)) {
+        deferred_nodes_.insert(id);
       }
       start_probe(id);
     }
@@ -140,11 +168,16 @@ Task<> StorageLinkMonitor::probe_until_answered(NodeId node) {
     return probed_nodes_.at(node) && storage_node != nullptr &&
            storage_node->info.state() == proto::NODE_STATE_ACTIVE;
   };
+  const auto record_result = [&] {
+    untested_nodes_->erase(node);
+    deferred_nodes_.erase(node);
+  };
   for (size_t failure_count = 1; is_node_up(node) || stays_unreachable(); ++failure_count) {
     const uint64_t view_count = cluster_.get_view_count();
     const Status reply = co_await ping_storage_node(
         cluster_, cluster_.find_storage_node(node)->address, kProbeTimeout);
     if (reply) {
+      record_result();
       break;
     }
     co_await sleep_for(kRetryDelay);
@@ -155,12 +188,12 @@ Task<> StorageLinkMonitor::probe_until_answered(NodeId node) {
     if (failure_count >= kMinFailureCount && get_time() - start_time >= kMinOutageDuration &&
         cluster_.get_view_count() != view_count && is_node_up(node) &&
         !std::exchange(probed_nodes_.at(node), true)) {
-      untested_nodes_->erase(node);
+      record_result();
       log_warning("storage node is unreachable", {{"node", node}, {"error", reply.error()}});
     }
   }
   probed_nodes_.erase(node);
-  untested_nodes_->erase(node);
+  defer_test(node);
 }
 
 bool StorageLinkMonitor::is_node_up(NodeId node) const {

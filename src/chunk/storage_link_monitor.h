@@ -31,12 +31,14 @@ class StorageLinkMonitor {
 
   // Returns the unreachable nodes, and kCompleteLinkReportMarker once the first round has a result
   // for each of its nodes. That round has one node of each host, and at least 256 nodes if they
-  // exist.
+  // exist. Those of them that were down, and still have no result, follow the marker.
   std::vector<NodeId> list_unreachable_nodes() const;
 
  private:
   Task<> probe_nodes_in_turn();
   void start_probe(NodeId node);
+  void start_deferred_probes(size_t max_count);
+  void defer_test(NodeId node);
   void start_host_probes(NodeId failed_node);
   Task<> probe_until_answered(NodeId node);
   bool is_node_up(NodeId node) const;
@@ -45,6 +47,7 @@ class StorageLinkMonitor {
   const FailureDetector& detector_;
   std::map<NodeId, bool> probed_nodes_;             // True once the node counts as unreachable.
   std::optional<std::set<NodeId>> untested_nodes_;  // Of the first round, once it has started.
+  std::set<NodeId> deferred_nodes_;                 // Left the first round without a result.
   TaskScope tasks_;
 };
 

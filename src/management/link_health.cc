@@ -139,11 +139,21 @@ Status check_storage_links_tested(const proto::Membership& membership) {
   if (membership.storage_nodes().empty()) {
     return {};  // No gateway sends a report.
   }
+  HashSet<uint32_t> up_nodes;
+  for (const proto::Membership::StorageNode& node : membership.storage_nodes()) {
+    if (node.info().is_up()) {
+      up_nodes.insert(node.info().id());
+    }
+  }
+  const auto has_untested_link = [&](const auto& report) {
+    const auto marker = std::ranges::find(report, kCompleteLinkReportMarker);
+    return marker == report.end() ||
+           std::any_of(marker, report.end(), [&](uint32_t id) { return up_nodes.contains(id); });
+  };
   std::vector<std::string> names;
   for (const proto::Membership::Service& service : membership.services()) {
     if (service.registration().role() == proto::ServiceHeartbeatRequest::ROLE_GATEWAY &&
-        service.is_up() &&
-        std::ranges::count(service.unreachable_nodes(), kCompleteLinkReportMarker) == 0) {
+        service.is_up() && has_untested_link(service.unreachable_nodes())) {
       names.push_back(service.registration().name());
     }
   }

@@ -241,9 +241,10 @@ std::vector<NodeInfo> make_node_list(const proto::Membership& membership,
                        .is_up = service.is_up(),
                        .release = find_release(service.version())});
       for (const uint32_t node : service.unreachable_nodes()) {
-        if (node != kCompleteLinkReportMarker) {
-          nodes.back().unreachable_nodes.emplace_back(node);
+        if (node == kCompleteLinkReportMarker) {
+          break;
         }
+        nodes.back().unreachable_nodes.emplace_back(node);
       }
     } else if (const std::string& address = registration.raft_address();
                service.is_up() || service.maintenance_end_time() != 0 ||

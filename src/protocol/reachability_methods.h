@@ -8,7 +8,8 @@
 namespace caldera {
 
 // No node has this identifier. In `unreachable_nodes` of a heartbeat, it marks a complete list: the
-// sender has tested its link to every storage node since its start.
+// sender has tested its link to every storage node since its start, except for the nodes that
+// follow the marker. Those were down.
 inline constexpr uint32_t kCompleteLinkReportMarker = 0;
 
 // Of CheckReachabilityRequest::padding. It is above a jumbo frame.

@@ -1,4 +1,4 @@
-"""Guards that approve an unsafe change."""
+"""The status and the guards while a gateway cannot reach a storage node."""
 
 import time
 
@@ -7,7 +7,6 @@ import pytest
 from harness.client import Client
 from harness.cluster import MIB
 from harness.firewall import CAN_PARTITION, drop_packets
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import wait_until
 
@@ -27,8 +26,7 @@ def test_status_reports_a_storage_node_that_no_gateway_reaches(start_cluster):
 
 
 @pytest.mark.skipif(not CAN_PARTITION, reason="needs root")
-@pytest.mark.parametrize("names", [["storage-0"], pytest.param(
-    ["gateway-0", "storage-0"], marks=expect_failure("a down node counts as tested"))])
+@pytest.mark.parametrize("names", [["storage-0"], ["gateway-0", "storage-0"]])
 def test_reboot_does_not_hide_a_cut_link(start_cluster, names):
     cluster = start_cluster(**SMALL_CLUSTER | {"storage_nodes": 12})
     cluster.create_attached_volume("vm", MIB)
@@ -45,4 +43,4 @@ def test_reboot_does_not_hide_a_cut_link(start_cluster, names):
         for name in names:
             cluster.start_nodes(name)
             cluster.run("node", "wait", name)
-        check_promise(not is_stop_approved(), "the stop would leave the gateway 10 hosts")
+        assert not is_stop_approved(), "the stop would leave the gateway 10 hosts"

@@ -123,7 +123,12 @@ Task<Result<std::optional<Grant>>> Service::authenticate_request(const HttpReque
   if (!secret.starts_with(management::kIssuedTokenPrefix)) {
     co_return std::nullopt;
   }
-  const management::Context context{cluster_, get_time() + options_.operation_timeout};
+  // The status reports an outage, so it waits no longer for the token than for its own queries.
+  const Duration timeout =
+      request.target.starts_with("/v1/status")
+          ? std::min(options_.operation_timeout, management::kDefaultQueryTimeout)
+          : options_.operation_timeout;
+  const management::Context context{cluster_, get_time() + timeout};
   const auto permit = co_await run_until_deadline(token_lookup_slots_.acquire(), context.deadline);
   const auto token = permit ? co_await management::find_api_token(context, secret)
                             : make_error(ErrorCode::kOverloaded, "other lookups are in progress");
@@ -155,8 +160,13 @@ Task<HttpResponse> Service::handle_request(const HttpRequest& request) {
     }
     co_return make_unauthorized_response();
   }
+  request.mark_authenticated();
   if (is_read_only) {
-    co_return co_await dispatch_request(request, *grant);
+    HttpResponse response = co_await dispatch_request(request, *grant);
+    if (grant->volume_prefix) {
+      response.headers["Caldera-Volume-Prefix"] = *grant->volume_prefix;
+    }
+    co_return response;
   }
   co_return co_await dispatch_audited_request(request, *grant);
 }
@@ -216,6 +226,9 @@ Task<HttpResponse> Service::dispatch_request(const HttpRequest& request, const G
     }
     if (grant.volume_prefix && route.is_read_only()) {
       (*arguments)[kTokenPrefixArgument] = *grant.volume_prefix;
+    }
+    if (route.path.ends_with("/maintenance")) {
+      (*arguments)[kTokenNameArgument] = grant.token_name;
     }
     // The scope is not the token's name, so that a retry may follow the token's replacement.
     co_return co_await run_operation(route, *arguments, request.idempotency_key,

@@ -29,16 +29,20 @@ struct Operation {
   const char* counter_name;
   const Requests& (proto::VolumeActivity::Volume::*get_requests)() const;
   Load::Requests Load::* summary;
+  GatewayTotals::Requests GatewayTotals::* totals;
 };
 
-constexpr std::array kOperations{
-    Operation{"nbd_read", &proto::VolumeActivity::Volume::reads, &Load::reads},
-    Operation{"nbd_write", &proto::VolumeActivity::Volume::writes, &Load::writes},
-    Operation{"nbd_zero", &proto::VolumeActivity::Volume::discards, &Load::discards}};
+constexpr std::array kOperations{Operation{"nbd_read", &proto::VolumeActivity::Volume::reads,
+                                           &Load::reads, &GatewayTotals::reads},
+                                 Operation{"nbd_write", &proto::VolumeActivity::Volume::writes,
+                                           &Load::writes, &GatewayTotals::writes},
+                                 Operation{"nbd_zero", &proto::VolumeActivity::Volume::discards,
+                                           &Load::discards, &GatewayTotals::discards}};
 
 struct Sample {
   CounterValues counters;
   proto::VolumeActivity activity;
+  GatewayTotals totals;
   Instant time;
 };
 
@@ -65,6 +69,12 @@ Task<Result<Sample>> fetch_sample(StatisticsClient& client, const NodeInfo& node
   CO_ASSIGN_OR_RETURN(sample.counters, co_await client.fetch_counters(node));
   if (node.role == NodeRole::kGateway) {
     CO_ASSIGN_OR_RETURN(sample.activity, co_await client.fetch_volume_activity(node));
+    CounterValues counters = sample.counters;
+    for (const Operation& operation : kOperations) {
+      const DurationTotals durations =
+          RequestCounters::extract_totals(operation.counter_name, counters).durations;
+      sample.totals.*operation.totals = {durations.get_count(), durations.sum};
+    }
   }
   sample.time = get_time();
   co_return sample;
@@ -119,7 +129,7 @@ void add_volumes(const NodeInfo& gateway, const proto::VolumeActivity& earlier,
     const auto& baseline = baselines[volume.serial()];
     IdentifiedLoad load{{{}, volume.name(), gateway.name}, volume.volume()};
     bool is_stalled = false;
-    for (const auto& [counter_name, get_requests, summary] : kOperations) {
+    for (const auto& [counter_name, get_requests, summary, totals] : kOperations) {
       Load::Requests& requests = load.*summary;
       requests = summarize_requests((baseline.*get_requests)(), (volume.*get_requests)(), interval);
       Duration& longest_stall = (measurement.total.*summary).stall_duration;
@@ -169,6 +179,9 @@ Task<> measure_node(StatisticsClient& client, const NodeInfo& node, Measurement&
       const Duration interval = later->time - earlier->time;
       add_volumes(node, earlier->activity, later->activity, interval, measurement);
       add_counters(node, std::move(later->counters), interval, measurement);
+      if (node.role == NodeRole::kGateway) {
+        measurement.report.gateways[node.name] = later->totals;
+      }
       measurement.unmeasured_nodes.erase(node.name);
     }
   }

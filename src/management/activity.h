@@ -38,6 +38,19 @@ struct VolumeLoad : Load {
   std::string gateway;
 };
 
+// The requests that a gateway has completed since its start. Unlike the means of two reports, the
+// difference of their totals includes the requests that completed between them.
+struct GatewayTotals {
+  struct Requests {
+    uint64_t count = 0;
+    Duration duration_sum{};
+  };
+
+  Requests reads;
+  Requests writes;
+  Requests discards;
+};
+
 struct StageLatency {
   double per_second = 0;
   Duration mean{};
@@ -52,11 +65,12 @@ struct NodeLatency {
 };
 
 struct ActivityReport {
-  std::optional<Load> total;                 // Of the measured gateways. Absent if there is none.
-  double errors_per_second = 0;              // The requests of `total` that failed.
-  std::vector<std::string> stalled_volumes;  // Those with a `stall_duration`, sorted.
-  std::vector<VolumeLoad> volumes;           // Most requests first. Idle volumes are omitted.
-  std::vector<NodeLatency> nodes;            // Highest mean latency first. Idle nodes are omitted.
+  std::optional<Load> total;  // Of the measured gateways. Absent if there is none.
+  std::map<std::string, GatewayTotals> gateways;  // By name, at the end of the interval.
+  double errors_per_second = 0;                   // The requests of `total` that failed.
+  std::vector<std::string> stalled_volumes;       // Those with a `stall_duration`, sorted.
+  std::vector<VolumeLoad> volumes;                // Most requests first. Idle volumes are omitted.
+  std::vector<NodeLatency> nodes;  // Highest mean latency first. Idle nodes are omitted.
   std::vector<std::string> unresponsive_nodes;  // Down, restarted, or late with their counters.
   std::map<std::pair<NodeRole, std::string>, StageLatency> stages;  // Over all nodes of a role.
   // The bytes that storage nodes wrote for each byte of the clients, if these wrote any.

@@ -16,6 +16,10 @@ Json make_load_json(const Load& load) {
           {"discards", make_requests_json(load.discards)}};
 }
 
+Json make_totals_json(const GatewayTotals::Requests& totals) {
+  return {{"count", totals.count}, {"sum_ms", totals.duration_sum / 1.0ms}};
+}
+
 Json make_latency_json(const StageLatency& latency) {
   return {{"per_second", latency.per_second},
           {"mean_ms", latency.mean / 1.0ms},
@@ -26,6 +30,7 @@ Json make_latency_json(const StageLatency& latency) {
 
 Json make_activity_json(const ActivityReport& report) {
   Json document = {{"total", to_json_or_null(report.total.transform(make_load_json))},
+                   {"gateways", Json::array()},
                    {"errors_per_second", report.errors_per_second},
                    {"stalled_volumes", report.stalled_volumes},
                    {"volumes", Json::array()},
@@ -33,6 +38,12 @@ Json make_activity_json(const ActivityReport& report) {
                    {"unresponsive_nodes", report.unresponsive_nodes},
                    {"stages", Json::array()},
                    {"write_amplification", to_json_or_null(report.write_amplification)}};
+  for (const auto& [name, totals] : report.gateways) {
+    document["gateways"].push_back({{"name", name},
+                                    {"reads", make_totals_json(totals.reads)},
+                                    {"writes", make_totals_json(totals.writes)},
+                                    {"discards", make_totals_json(totals.discards)}});
+  }
   for (const VolumeLoad& volume : report.volumes) {
     Json row = {{"name", volume.name}, {"gateway", volume.gateway}};
     row.update(make_load_json(volume));

@@ -211,9 +211,6 @@ void add_warnings(ClusterStatus& status) {
     status.warnings.emplace_back(
         "No worker runs, so nothing is repaired or compacted. Start a worker.");
   }
-  if (!has_running_node(status, NodeRole::kGateway)) {
-    status.warnings.emplace_back("No gateway runs, so no volume is served. Start a gateway.");
-  }
 }
 
 }  // namespace
@@ -221,6 +218,20 @@ void add_warnings(ClusterStatus& status) {
 void add_problem(ClusterStatus& status, Health health, std::string problem) {
   status.health = std::max(status.health, health);
   status.problems.push_back(std::move(problem));
+}
+
+void assess_gateways(const ClusterReports& reports, ClusterStatus& status) {
+  constexpr const char* kText = "No gateway runs, so no volume is served. Start a gateway.";
+  if (has_running_node(status, NodeRole::kGateway)) {
+    return;
+  }
+  // A new cluster has no gateway yet, and a new leader may not have heard from one that runs.
+  if (std::ranges::count(status.nodes, NodeRole::kGateway, &NodeInfo::role) == 0 ||
+      !reports.membership.is_confirmed()) {
+    status.warnings.emplace_back(kText);
+  } else {
+    add_problem(status, Health::kUnavailable, kText);
+  }
 }
 
 std::string format_name_list(std::span<const std::string> names) {

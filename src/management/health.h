@@ -22,6 +22,9 @@ struct ClusterReports {
 
 ClusterStatus assess_health(const ClusterReports& reports);
 
+// Call it last: some assessments skip a cluster that is already unavailable.
+void assess_gateways(const ClusterReports& reports, ClusterStatus& status);
+
 // Appends `problem`, and lowers the health to `health`.
 void add_problem(ClusterStatus& status, Health health, std::string problem);
 

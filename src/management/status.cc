@@ -216,6 +216,7 @@ Task<ClusterStatus> get_status(Context context) {
   co_await assess_schedules(context, status);
   co_await assess_missing_parents(context, *reports, status);
   co_await assess_witness_links(context, *reports, status);
+  assess_gateways(*reports, status);
   status.format_version = reports->membership.format_version();
   if (status.format_version < kNewestFormatVersion) {
     status.warnings.push_back(fmt::format(

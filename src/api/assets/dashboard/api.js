@@ -1,6 +1,6 @@
 // Sends GET requests to the API.
 
-import {getToken, signOut} from "./session.js";
+import {getToken, recordAcceptance, signOutAfterRefusal} from "./session.js";
 
 // Exceeds the server's operation_timeout, so a retry never joins an operation that still runs.
 const REQUEST_TIMEOUT_MS = 35000;
@@ -16,12 +16,13 @@ export async function fetchResource(path, parameters = {}) {
     throw new Error(`${location.host} does not answer`, {cause});
   });
   if (response.status === 401) {
-    signOut("The token is invalid.");
+    signOutAfterRefusal();
   }
   const body = await response.json();
   if (!response.ok) {
-    throw new Error(body.error.message);
+    throw Object.assign(new Error(body.error.message), {code: body.error.code});
   }
+  recordAcceptance(response.headers.get("Caldera-Volume-Prefix"));
   return body;
 }
 

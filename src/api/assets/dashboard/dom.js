@@ -39,18 +39,25 @@ export function renderList(id, texts) {
   updateChildren(getElement(id), texts.map((text) => createElement("li", {}, text)));
 }
 
-export function renderDefinitions(id, definitions) {
-  updateChildren(getElement(id), Object.entries(definitions).flatMap(
-      ([term, value]) => [createElement("dt", {}, term), createElement("dd", {}, value)]));
+export function renderDefinitions(id, definitions, getClass = () => "") {
+  updateChildren(getElement(id), Object.entries(definitions).flatMap(([term, value]) =>
+    [createElement("dt", {}, term), createElement("dd", {class: getClass(value)}, value)]));
 }
 
 // `getContent(item)` returns the contents of a cell: a string, a node, or an array of them.
 export const defineTextColumn = (label, getContent) => ({label, getContent, type: "text"});
 export const defineNumberColumn = (label, getContent) => ({label, getContent, type: "number"});
 
+const PRESSED_BUTTON_POLL_MS = 30;
+const deferredRenderTimers = new WeakMap();  // By table.
+
 export function renderTable(table, columns, items) {
+  clearTimeout(deferredRenderTimers.get(table));
+  // Replacing or moving a pressed button would lose its click. It stays active briefly after a tap.
   if (table.querySelector("button:active")) {
-    return;  // Replacing or moving a pressed button would lose its click.
+    deferredRenderTimers.set(
+        table, setTimeout(renderTable, PRESSED_BUTTON_POLL_MS, table, columns, items));
+    return;
   }
   const header = columns.map(({label, type}) => createElement("th", {class: type}, label));
   const rows = items.map((item) => columns.map(({label, type, getContent}) =>

@@ -16,17 +16,28 @@ const MIN_DENSE_NODE_COUNT = 2000;
 const COLUMNS = [
   defineTextColumn("Name", ({name, role}) => role === "gateway"
       ? [`${name} `, createElement("button", {"data-name": name}, "Show volumes")] : name),
-  defineTextColumn("State", (node) => createBadge(getState(node))),
+  defineTextColumn("State", (node) =>
+    getStates(node).flatMap((state) => [createBadge(state), " "])),
   defineTextColumn("Host", ({host}) => host),
   defineTextColumn("Rack", ({rack}) => rack),
   defineNumberColumn("Used", (node) => node.capacity_bytes ? formatSize(node.used_bytes) : "–"),
   defineNumberColumn("Capacity", ({capacity_bytes: bytes}) => bytes ? formatSize(bytes) : "–"),
 ];
 
-function getState({maintenance_until, up, state}) {
-  return maintenance_until ? "maintenance" : !up ? "down" : state === "active" ? "up" : state;
+function getStates({maintenance_until, up, state}) {
+  if (state === "retired") {
+    return [state];
+  }
+  if (maintenance_until) {
+    return up ? ["maintenance"] : ["maintenance", "down"];
+  }
+  return [!up ? "down" : state === "active" ? "up" : state];
 }
 
+const getState = (node) => getStates(node).join(" ");
+
+// As in `caldera status`, because a retired node is expected to stop.
+const isCounted = ({up, state}) => up || state !== "retired";
 const getGroupName = ({role, rack}) => role === "storage" ? rack : `${role} nodes`;
 const countUpNodes = (nodes) => nodes.filter(({up}) => up).length;
 const hasFailure = (nodes) => nodes.some((node) => getState(node) === "down");
@@ -34,7 +45,8 @@ const hasFailure = (nodes) => nodes.some((node) => getState(node) === "down");
 function createNodeCell(node) {
   const state = getState(node);
   const cell = createElement(
-      "i", {class: `node ${state}`, title: `${node.name}: ${state}`, "data-name": node.name});
+      "i", {class: `node ${state}`, title: `${node.name}: ${getStates(node).join(", ")}`,
+            "data-name": node.name});
   const usedPercent = Math.round(100 * node.used_bytes / (node.capacity_bytes || 1));
   cell.style.setProperty("--used", `${usedPercent}%`);
   return cell;
@@ -56,7 +68,8 @@ function renderNodeTable(nodes) {
   const search = getElement("node-search").value.trim();
   const getLabels = ({name, host, rack}) => [name, host, rack];
   const matches = nodes.filter((node) =>
-    search ? getLabels(node).some((label) => label.includes(search)) : getState(node) !== "up");
+    search ? getLabels(node).some((label) => label.includes(search))
+           : isCounted(node) && getState(node) !== "up");
   const isExactMatch = (node) => search !== "" && getLabels(node).includes(search);
   matches.sort((left, right) => isExactMatch(right) - isExactMatch(left) || left.up - right.up);
   const rows = matches.slice(0, MAX_ROW_COUNT);
@@ -67,15 +80,16 @@ function renderNodeTable(nodes) {
 }
 
 async function loadNodes() {
-  const nodes = (await fetchAllPages("nodes")).filter(({state}) => state !== "retired");
+  const nodes = await fetchAllPages("nodes");
   return nodes.sort((left, right) => (left.role === "storage") - (right.role === "storage") ||
       compareNames(getGroupName(left), getGroupName(right)) || compareNames(left.name, right.name));
 }
 
-function renderNodes(nodes) {
+function renderNodes(allNodes) {
+  const nodes = allNodes.filter(isCounted);
   updateText(getElement("node-count"),
              `${formatCount(countUpNodes(nodes))} of ${formatCount(nodes.length)} up`);
-  renderNodeTable(nodes);
+  renderNodeTable(allNodes);
   renderRacks(nodes);
   setGateways(nodes.filter(({role}) => role === "gateway"));
 }

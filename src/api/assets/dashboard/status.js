@@ -4,8 +4,38 @@ import {fetchResource} from "./api.js";
 import {getElement, renderDefinitions, renderList, updateText} from "./dom.js";
 import {formatCount, formatSize} from "./format.js";
 import {Poller} from "./poller.js";
+import {getVolumePrefix} from "./session.js";
+
+const EFFECTS_OF_NEXT_FAILURE = Object.entries({
+  tolerated_data_failure_count: "make data unreadable",
+  tolerated_write_failure_count: "stall writes",
+  tolerated_metadata_failure_count: "stall the metadata service",
+});
+
+// Only the cluster group can verify an issued token. With any other, its outage is in the status.
+async function loadStatus() {
+  try {
+    return await fetchResource("status");
+  } catch (error) {
+    if (error.code !== "unavailable" || !error.message.includes("token")) {
+      throw error;
+    }
+    const problem = "The metadata service has no quorum, cannot be reached, or is too slow, so " +
+        "it cannot verify this token. For details, sign in with read-only.token.";
+    return {health: "unavailable", problems: [problem], warnings: [], metadata_available: false};
+  }
+}
+
+function renderExhaustedTolerance(status) {
+  const effects = EFFECTS_OF_NEXT_FAILURE
+      .filter(([name]) => status.metadata_available && status[name] === 0)
+      .map(([, effect]) => effect);
+  updateText(getElement("exhausted-tolerance"),
+             effects.length ? `One more failure can ${effects.join(", or ")}.` : "");
+}
 
 function renderStatus(status) {
+  renderExhaustedTolerance(status);
   renderList("problems", status.problems);
   renderList("warnings", status.warnings);
 
@@ -16,13 +46,14 @@ function renderStatus(status) {
   updateText(getElement("capacity"),
              isKnown ? `of ${formatSize(status.raw_capacity_bytes)} used` : "");
   getElement("capacity-bar").hidden = !isKnown;
-  getElement("capacity-bar").value = status.raw_used_bytes / (status.raw_capacity_bytes || 1);
+  getElement("capacity-bar").value =
+      isKnown ? status.raw_used_bytes / (status.raw_capacity_bytes || 1) : 0;
   renderDefinitions("writable", {
     "Writable": formatFigure("writable_bytes", formatSize),
     "After tolerated failures": formatFigure("writable_bytes_after_failures", formatSize),
   });
   renderDefinitions("stored", {
-    "Volumes": formatFigure("volume_count"),
+    ...getVolumePrefix() === null && {"Volumes": formatFigure("volume_count")},
     "Before coding": formatFigure("stored_bytes", formatSize),
     "Of that, to compact": formatFigure("dead_bytes", formatSize),
   });
@@ -30,7 +61,7 @@ function renderStatus(status) {
     "Storage hosts, for reads": formatFigure("tolerated_data_failure_count"),
     "Storage hosts, for writes": formatFigure("tolerated_write_failure_count"),
     "Metadata nodes": formatFigure("tolerated_metadata_failure_count"),
-  });
+  }, (count) => count === "0" ? "critical" : "");
   renderDefinitions("backlogs", {
     "Chunks to repair": formatFigure("degraded_chunk_count"),
     "Chunks to spread": formatFigure("exposed_chunk_count"),
@@ -38,8 +69,7 @@ function renderStatus(status) {
   });
 }
 
-export const statusPoller =
-    new Poller({intervalSeconds: 2, load: () => fetchResource("status"), render: renderStatus});
+export const statusPoller = new Poller({intervalSeconds: 2, load: loadStatus, render: renderStatus});
 
 // These two return why a request cannot succeed, or null. Such a request would occupy one of the
 // server's operation slots until its timeout.

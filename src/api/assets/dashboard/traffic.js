@@ -39,7 +39,8 @@ const charts = [
   new Chart(getElement("latency"), {
     seriesNames: OPERATIONS,
     format: formatLatency,
-    getValue: ({total}, name) => total?.[name].per_second ? total[name].mean_ms : null,
+    getValue: ({total, meanLatencies}, name) =>
+      total?.[name].stalled_seconds ? 1000 * total[name].stalled_seconds : meanLatencies[name],
     getLabel: ({total}, name) =>
       total?.[name].stalled_seconds ? `stalled ${formatAge(total[name].stalled_seconds)}` : null,
   }),
@@ -57,6 +58,24 @@ const VOLUME_COLUMNS = [
 ];
 
 let samples = [];
+const previousTotals = new Map();  // The last element of `gateways` that had each name.
+
+// Returns the mean of the requests since each gateway's previous report, or null if there are none.
+// The report's own mean omits those that completed between two reports.
+function computeMeanLatency({total, gateways = []}, operation) {
+  let count = 0;
+  let sumMs = 0;
+  for (const {name, [operation]: later} of gateways) {
+    const earlier = previousTotals.get(name)?.[operation];
+    if (!earlier || later.count < earlier.count || later.sum_ms < earlier.sum_ms) {
+      count = 0;  // The gateway is new, or has restarted.
+      break;
+    }
+    count += later.count - earlier.count;
+    sumMs += later.sum_ms - earlier.sum_ms;
+  }
+  return count ? sumMs / count : total?.[operation].per_second ? total[operation].mean_ms : null;
+}
 
 // Without a completion there is no mean, which the API reports as 0.
 function formatMean(statistics) {
@@ -85,9 +104,12 @@ function renderTraffic(report) {
   samples.push({
     time,
     total: report.total,
+    meanLatencies:
+        Object.fromEntries(OPERATIONS.map((name) => [name, computeMeanLatency(report, name)])),
     followsGap: trafficPoller.getStalenessReason() !== null,
     note: silentGateways && `Without ${silentGateways}`,
   });
+  report.gateways?.forEach((totals) => previousTotals.set(totals.name, totals));
   charts.forEach((chart) => chart.setSamples(samples));
   renderList("traffic-problems", listProblems(report));
   renderTable(getElement("busiest"), VOLUME_COLUMNS, report.volumes);

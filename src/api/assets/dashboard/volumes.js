@@ -15,7 +15,8 @@ const COLUMNS = [
   defineTextColumn("Gateway", createGatewayCell),
   defineTextColumn("Clients", createClientCell),
   defineNumberColumn("Size", ({size_bytes}) => formatSize(size_bytes)),
-  defineNumberColumn("Stored", ({stored_bytes}) => formatSize(stored_bytes)),
+  defineNumberColumn("Used", ({used_bytes}) => formatSize(used_bytes)),
+  defineNumberColumn("Used by snapshots", ({snapshot_used_bytes: bytes}) => formatSize(bytes)),
   defineNumberColumn("Snapshots", createSnapshotCell),
 ];
 
@@ -26,7 +27,7 @@ const CLIENT_STATES = Object.entries({
 });
 
 let cursors = [""];  // The parameter `after` of each page up to the shown one.
-let expandedVolumeName = null;
+let expansion = null;  // The volume whose snapshots are shown: {name, snapshots, note}.
 let downGatewayNames = new Set();
 
 // `gateway` may be a group, and `holder` is then the member that has opened the volume.
@@ -52,26 +53,43 @@ function createClientCell({clients = []}) {
   return [...lines, hiddenCount ? createElement("div", {class: "note"}, `${hiddenCount} more`) : ""];
 }
 
-function createSnapshotCell({name, snapshot_count, snapshots}) {
+function createSnapshotCell({name, snapshot_count}) {
   if (snapshot_count === 0) {
     return "0";
   }
-  const button = createElement("button", {"data-name": name, "aria-expanded": Boolean(snapshots)},
-                               `${snapshots ? "▾" : "▸"} ${formatCount(snapshot_count)}`);
-  return [button, ...(snapshots ?? []).map((snapshot) => createElement(
-      "div", {class: "snapshot"}, `${snapshot.name} `,
-      createElement("span", {class: "note"}, snapshot.created_at)))];
+  const isExpanded = name === expansion?.name;
+  const button = createElement("button", {"data-name": name, "aria-expanded": isExpanded},
+                               `${isExpanded ? "▾" : "▸"} ${formatCount(snapshot_count)}`);
+  const createLine = (text, note) => createElement(
+      "div", {class: "snapshot"}, text, createElement("span", {class: "note"}, note));
+  if (!isExpanded) {
+    return button;
+  }
+  return [button, ...expansion.snapshots?.map(({name, created_at}) =>
+    createLine(`${name} `, created_at)) ?? [createLine("", expansion.note)]];
+}
+
+async function loadSnapshots(target) {
+  try {
+    target.snapshots = await fetchAllPages("snapshots", {volume: target.name});
+  } catch (error) {
+    Object.assign(target, {snapshots: null, note: error.message});
+  }
 }
 
 async function loadVolumes() {
   const search = getElement("search").value.trim();
-  const page =
-      await fetchVolumePage({search, gateway: getElement("gateway").value, after: cursors.at(-1)});
-  const expandedVolume = page.items.find(({name}) => name === expandedVolumeName);
-  if (expandedVolume) {
-    expandedVolume.snapshots = await fetchAllPages("snapshots", {volume: expandedVolume.name});
+  const gateway = getElement("gateway").value;
+  const pageCursors = cursors;  // selectPage() may replace `cursors` meanwhile.
+  let page = await fetchVolumePage({search, gateway, after: pageCursors.at(-1)});
+  while (page.items.length === 0 && page.next === null && pageCursors.length > 1) {
+    pageCursors.pop();
+    page = await fetchVolumePage({search, gateway, after: pageCursors.at(-1)});
   }
-  const summary = page.items.length ? `Page ${cursors.length}` : "No volumes";
+  if (page.items.some(({name}) => name === expansion?.name)) {
+    await loadSnapshots(expansion);
+  }
+  const summary = page.items.length ? `Page ${pageCursors.length}` : "No volumes";
   return {...page, note: search ? `${summary} for "${search}"` : summary};
 }
 
@@ -88,6 +106,12 @@ export const volumePoller = new Poller({
   render: renderVolumes,
   getSuspensionReason: getShardOutage,
 });
+
+function renderLoadedVolumes() {
+  if (volumePoller.value) {
+    renderVolumes(volumePoller.value);
+  }
+}
 
 function selectPage(newCursors) {
   cursors = newCursors;
@@ -113,15 +137,17 @@ export function setGateways(gateways) {
       "option", {value: name},
       downGatewayNames.has(name) ? `${name} (down)` : name || "All gateways")));
   select.value = selectedName;
-  if (volumePoller.value) {
-    renderVolumes(volumePoller.value);
-  }
+  renderLoadedVolumes();
 }
 
 getElement("search").oninput = getElement("gateway").onchange = () => selectPage([""]);
 getElement("previous-page").onclick = () => selectPage(cursors.slice(0, -1));
 getElement("next-page").onclick = () => selectPage([...cursors, volumePoller.value.next]);
-addNameClickHandler("volume-table", (name) => {
-  expandedVolumeName = name === expandedVolumeName ? null : name;
-  volumePoller.requestRefresh();
+addNameClickHandler("volume-table", async (name) => {
+  expansion = name === expansion?.name ? null : {name, snapshots: null, note: "Loading…"};
+  renderLoadedVolumes();
+  if (expansion) {
+    await loadSnapshots(expansion);
+    renderLoadedVolumes();
+  }
 });

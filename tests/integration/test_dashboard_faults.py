@@ -1,4 +1,4 @@
-"""What the dashboard omits or misreports, in headless Chromium."""
+"""The dashboard during faults and with limited tokens, in headless Chromium."""
 
 import time
 
@@ -8,15 +8,12 @@ from selenium.webdriver import Keys
 from harness.api import ApiClient
 from harness.client import BLOCK_SIZE, Client, ModelClient
 from harness.cluster import MIB
-from harness.known_issue import check_promise, check_promise_within, expect_failure
 from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import wait_until
 from known_issues.test_gateway_of_uri import wait_until_down
 from test_dashboard import VOLUME_NAMES, page, sign_in
 
 __all__ = ["page"]  # Fixtures.
-
-REFRESH_TIMEOUT_SECONDS = 12  # Over two intervals of the slowest section.
 
 # Delays the next request for a sample of the traffic while `isHeld` is true, as a slow link would.
 LATE_REQUEST_SCRIPT = """
@@ -43,30 +40,28 @@ def sign_in_with_new_token(cluster, page, *options):
 
 
 def check_text(page, selector, text):
-    check_promise_within(REFRESH_TIMEOUT_SECONDS, lambda: text in page.get_text(selector).lower(),
-                         f"{selector} lacks {text!r}")
+    wait_until(lambda: text in page.get_text(selector).lower(), f"{selector} contains {text!r}")
 
 
-@expect_failure("the table has only the stored bytes, which include garbage", is_strict=True)
 def test_volume_has_its_used_space(cluster, page):
     ModelClient(cluster.create_attached_volume("vm", 8 * MIB)).fill()
     sign_in(cluster, page)
     page.wait_for_texts(VOLUME_NAMES, ["vm"])
 
-    check_promise(page.get_texts("#volume-table [data-label=Used]"), "no column has the used space")
+    page.wait_for_texts("#volume-table [data-label=Used]", ["8 MiB"])
 
 
-@expect_failure("the list omits retired nodes, which `status` counts", is_strict=True)
 def test_search_finds_a_drained_node(cluster, page):
     wait_until(lambda: cluster.run("node", "drain", "storage-13", "--wait",
                                    expected_status=None).returncode == 0, "the drain finishes")
     sign_in(cluster, page)
     page.enter_text("#node-search", "storage-13")
 
-    check_text(page, "#node-table", "storage-13")
+    check_text(page, "#node-table", "storage-13retired")
+    node_count = len(cluster.get_node_names())
+    page.wait_for_text("#node-count", f"{node_count} of {node_count} up")
 
 
-@expect_failure("the health ignores whether any gateway serves", is_strict=True)
 def test_cluster_without_a_gateway_is_unavailable(cluster):
     cluster.create_attached_volume("vm", MIB)
     cluster.kill_nodes("gateway-0")
@@ -75,10 +70,9 @@ def test_cluster_without_a_gateway_is_unavailable(cluster):
     for _ in range(5):  # An election could make one sample `unavailable`.
         time.sleep(2)
         health = cluster.get_status()["health"]
-        check_promise(health == "unavailable", f"the health is {health}")
+        assert health == "unavailable", f"the health is {health}"
 
 
-@expect_failure("all figures have one style", is_strict=True)
 def test_tolerance_of_zero_stands_out(cluster, page):
     def get_style():
         element = page.find_element("#tolerance dd:nth-of-type(2)")
@@ -90,10 +84,10 @@ def test_tolerance_of_zero_stands_out(cluster, page):
     cluster.kill_nodes("storage-0", "storage-1", "storage-2")
     page.wait_for_texts("#tolerance dd:nth-of-type(2)", ["0"])
 
-    check_promise(get_style() != initial_style, f"0 has the style of 3: {initial_style}")
+    assert get_style() != initial_style, f"0 has the style of 3: {initial_style}"
+    page.wait_for_text("#exhausted-tolerance", "stall writes")
 
 
-@expect_failure("the state `maintenance` hides the state `down`", is_strict=True)
 def test_node_in_maintenance_is_shown_as_down(cluster, page):
     sign_in(cluster, page)
     cluster.run("node", "safe-to-stop", "storage-0", "--reserve", "1h", "--wait")
@@ -105,7 +99,6 @@ def test_node_in_maintenance_is_shown_as_down(cluster, page):
     check_text(page, "#node-table", "down")
 
 
-@expect_failure("an empty page stays selected", is_strict=True)
 def test_deletion_of_the_last_volume_of_a_page_shows_the_previous_page(cluster, page):
     cluster.run("volume", "create", *(f"vm-{index:02}" for index in range(11)), "--size", MIB)
     sign_in(cluster, page)
@@ -117,18 +110,15 @@ def test_deletion_of_the_last_volume_of_a_page_shows_the_previous_page(cluster, 
     check_text(page, VOLUME_NAMES, "vm-09")
 
 
-@expect_failure("the server cannot verify an issued token without a quorum", is_strict=True)
 def test_lost_quorum_is_named_to_the_holder_of_an_issued_token(cluster, page):
     sign_in_with_new_token(cluster, page)
     page.wait_for_text("#health", "ok")
     cluster.kill_nodes("metadata-1", "metadata-2")
-    page.find_element("#status.stale, #health.unavailable")
-    time.sleep(REFRESH_TIMEOUT_SECONDS)
 
-    check_promise(page.get_text("#health") == "unavailable", page.get_text("#connection"))
+    page.wait_for_texts("#health, #connection", ["unavailable"])
+    assert "no quorum" in page.get_text("#problems")
 
 
-@expect_failure("each refusal of a token gives one message", is_strict=True)
 def test_revoked_token_is_reported_as_such(cluster, page):
     sign_in_with_new_token(cluster, page)
     page.wait_for_text("#health", "ok")
@@ -136,18 +126,19 @@ def test_revoked_token_is_reported_as_such(cluster, page):
     cluster.run("token", "revoke", "viewer")
 
     message = wait_until(lambda: page.get_text("#login-error"), "the page signs out")
-    check_promise("revoked" in message, message)
+    assert "revoked" in message, message
 
 
-@expect_failure("the page does not know the scope of its token", is_strict=True)
 def test_prefix_of_a_token_is_shown(cluster, page):
     sign_in_with_new_token(cluster, page, "--prefix", "tenant-")
     page.find_element("#cluster")
 
-    check_text(page, "body", "tenant-")
+    check_text(page, "#token-scope", "tenant-")
+    page.wait_for_text("#volume-note", "No volumes")
+    assert "admin token" not in page.driver.find_element("tag name", "body").text
+    assert "Volumes" not in page.get_texts("#stored dt")
 
 
-@expect_failure("the button changes only with the next refresh", is_strict=True)
 def test_snapshot_button_responds_to_a_tap(cluster, page):
     cluster.run("volume", "create", "vm", "--size", MIB)
     cluster.run("snapshot", "create", "vm@monday")
@@ -159,10 +150,10 @@ def test_snapshot_button_responds_to_a_tap(cluster, page):
         document.querySelector("#volume-table button").click();
         return document.querySelector("#volume-table button").getAttribute("aria-expanded");""")
 
-    check_promise(state == "true", "the button does not show that its tap has arrived")
+    assert state == "true", "the button does not show that its tap has arrived"
+    page.wait_for_text("#volume-table .snapshot", "monday")
 
 
-@expect_failure("a request that completes between two samples is in neither")
 def test_latency_peak_includes_a_stall(cluster, page):
     client = Client(cluster.create_attached_volume("vm", MIB))
     sign_in(cluster, page)
@@ -180,4 +171,16 @@ def test_latency_peak_includes_a_stall(cluster, page):
     page.wait_for_texts("#traffic-problems", [])
 
     peak = page.get_text("#latency tr:has(.writes) [data-label=Peak]")
-    check_promise(peak.endswith(" s"), f"the peak is {peak!r} after a stall of seconds")
+    assert peak.endswith(" s"), f"the peak is {peak!r} after a stall of seconds"
+
+
+def test_latency_includes_requests_between_two_samples(cluster, page):
+    client = Client(cluster.create_attached_volume("vm", MIB))
+    sign_in(cluster, page)
+    page.driver.execute_script(LATE_REQUEST_SCRIPT + "window.isHeld = true")
+    wait_until(lambda: page.driver.execute_script("return window.isWaiting"), "a request waits")
+
+    client.write(0, b"w" * BLOCK_SIZE)
+    page.driver.execute_script("window.isHeld = false")
+
+    page.wait_for_text("#latency tr:has(.writes) [data-label=Peak]", "s")

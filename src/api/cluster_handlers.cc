@@ -20,7 +20,9 @@ management::NodeSelection get_node_selection(const Json& arguments) {
   }
   return {.names = std::move(names),
           .host = find_text(arguments, "host"),
-          .rack = find_text(arguments, "rack")};
+          .rack = find_text(arguments, "rack"),
+          .permit_holder =
+              arguments.value("force", false) ? "" : arguments.value(kTokenNameArgument, "")};
 }
 
 }  // namespace

@@ -24,6 +24,7 @@ constexpr Parameter kDeep{"deep", kBoolean, false, "Also verifies all checksums 
 constexpr Parameter kForce{"force", kBoolean, false, "Fences the holder and revokes its URI"};
 constexpr Parameter kForceDetach{"force", kBoolean, false, "Also with an owner or a writer"};
 constexpr Parameter kForceRemoval{"force", kBoolean, false, "Also a gateway that has volumes"};
+constexpr Parameter kForceEnd{"force", kBoolean, false, "Also the permits of other holders"};
 constexpr Parameter kForceRevocation{"force", kBoolean, false, "Also if a running node uses them"};
 constexpr Parameter kSerialNumbers{"serial_numbers", kStringList, false, "16 hexadecimal digits"};
 constexpr Parameter kWithoutRole{"without_role", kBoolean, false, "All that release 0.1.0 issued"};
@@ -146,7 +147,7 @@ const std::vector<Route> kRoutes = add_id_parameters({
      "Defer the repair of a storage node", {kDuration, kOtherNodes}, "",
      handlers::start_maintenance},
     {"DELETE", "/v1/nodes/{node}/maintenance", "end_node_maintenance",
-     "End the maintenance of a storage node", {kOtherNodes}, "",
+     "End the maintenance of a storage node", {kOtherNodes, kForceEnd}, "",
      handlers::end_maintenance},
 
     {"POST", "/v1/hosts/{host}/drain", "drain_host",
@@ -167,7 +168,7 @@ const std::vector<Route> kRoutes = add_id_parameters({
      "Defer the repair of a host", {kDuration}, "",
      handlers::start_maintenance},
     {"DELETE", "/v1/hosts/{host}/maintenance", "end_host_maintenance",
-     "End the maintenance of a host", {}, "",
+     "End the maintenance of a host", {kForceEnd}, "",
      handlers::end_maintenance},
 
     {"POST", "/v1/racks/{rack}/drain", "drain_rack",
@@ -188,7 +189,7 @@ const std::vector<Route> kRoutes = add_id_parameters({
      "Defer the repair of a rack", {kDuration}, "",
      handlers::start_maintenance},
     {"DELETE", "/v1/racks/{rack}/maintenance", "end_rack_maintenance",
-     "End the maintenance of a rack", {}, "",
+     "End the maintenance of a rack", {kForceEnd}, "",
      handlers::end_maintenance},
 
     {"GET", "/v1/drains", "list_drains",

@@ -16,6 +16,11 @@ constexpr size_t kMaxArgumentsSize = 16 * kKiB;
 
 }  // namespace
 
+std::string get_user_name() {
+  const char* const login_name = ::getlogin();
+  return login_name != nullptr ? login_name : std::to_string(::getuid());
+}
+
 std::string get_host_name() {
   std::array<char, HOST_NAME_MAX + 1> buffer{};
   std::string name = gethostname(buffer.data(), buffer.size() - 1) == 0 ? buffer.data() : "";
@@ -29,8 +34,7 @@ std::shared_ptr<const proto::CommandRecord> make_command_record(
   auto record = std::make_shared<proto::CommandRecord>();
   std::random_device random;
   record->set_id(std::uniform_int_distribution<uint64_t>()(random));
-  const char* const login_name = ::getlogin();  // It survives sudo.
-  record->set_user(login_name != nullptr ? login_name : std::to_string(::getuid()));
+  record->set_user(get_user_name());
   record->set_host(get_host_name());
   size_t size_bytes = 0;
   for (const std::string& argument : arguments) {

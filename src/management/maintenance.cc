@@ -266,6 +266,14 @@ Task<Result<Names>> set_maintenance(Context context, std::span<const NodeInfo> a
   co_return names;
 }
 
+uint64_t get_operator_permit_id(const NodeSelection& selection) {
+  if (selection.permit_holder.empty()) {
+    return 0;
+  }
+  return derive_permit_id(selection.permit_holder) | kOperatorPermitFlag |
+         (selection.rack ? kRackPermitFlag : 0);
+}
+
 Names list_newly_reserved_names(const StopAssessment& assessment) {
   Names names = assessment.reserved_names;
   for (const std::string& name : assessment.previously_reserved_names) {
@@ -381,12 +389,14 @@ Task<Result<Names>> wait_until_up(Context context, NodeSelection selection) {
 
 Task<Result<StopAssessment>> reserve_stop(Context context, NodeSelection selection,
                                           Duration duration) {
-  return try_acquire_permit(context, std::move(selection), duration, 0);
+  const uint64_t permit_id = get_operator_permit_id(selection);
+  return try_acquire_permit(context, std::move(selection), duration, permit_id);
 }
 
 Task<Result<StopAssessment>> wait_and_reserve_stop(Context context, NodeSelection selection,
                                                    Duration duration) {
-  return acquire_stop_permit(context, std::move(selection), duration, 0);
+  const uint64_t permit_id = get_operator_permit_id(selection);
+  return acquire_stop_permit(context, std::move(selection), duration, permit_id);
 }
 
 Task<Result<StopAssessment>> acquire_stop_permit(Context context, NodeSelection selection,
@@ -405,8 +415,10 @@ Task<Result<StopAssessment>> acquire_stop_permit(Context context, NodeSelection 
 
 Task<Status> release_stop_permit(Context context, StopAssessment assessment,
                                  bool ends_other_permits) {
-  // Without an ID, an earlier permit is indistinguishable from this one, so both stay or end.
-  const NodeSelection selection{.names = assessment.permit_id == 0 && !ends_other_permits
+  // An earlier permit with the same ID is indistinguishable from this one, so both stay or end.
+  const bool is_id_shared =
+      assessment.permit_id == 0 || (assessment.permit_id & kOperatorPermitFlag) != 0;
+  const NodeSelection selection{.names = is_id_shared && !ends_other_permits
                                              ? list_newly_reserved_names(assessment)
                                              : assessment.reserved_names};
   if (selection.names.empty()) {
@@ -441,7 +453,12 @@ Task<Result<Names>> start_maintenance(Context context, NodeSelection selection, 
 Task<Result<Names>> end_maintenance(Context context, NodeSelection selection) {
   CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_membership(context));
   const std::vector<NodeInfo> nodes = make_node_list(membership, {});
-  co_return co_await set_maintenance(context, nodes, membership.format_version(), selection, 0s);
+  proto::SetMaintenanceRequest request;
+  if (membership.format_version() >= kFormatVersion5) {
+    request.set_permit_id(get_operator_permit_id(selection));
+  }
+  co_return co_await set_maintenance(context, nodes, membership.format_version(), selection, 0s,
+                                     request);
 }
 
 }  // namespace caldera::management

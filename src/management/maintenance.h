@@ -12,7 +12,7 @@ struct StopAssessment {
   std::vector<std::string> problems;  // Sentences. Each is a reason why I/O would stall or fail.
   std::vector<std::string> warnings;  // Sentences about effects that the operator may accept.
   std::vector<std::string> reserved_names;  // Those of `names` that reserve_stop() has reserved.
-  uint64_t permit_id = 0;  // 0 for the permit that all other requests for a node share.
+  uint64_t permit_id = 0;  // See protocol/stop_permit.h. 0 for a permit without a holder.
   std::vector<std::string> previously_reserved_names;  // Those that were in maintenance before.
 
   bool is_safe() const { return problems.empty(); }
@@ -35,6 +35,8 @@ Task<Result<std::vector<std::string>>> wait_until_up(Context context, NodeSelect
 // every assessment. kConflict: the selected nodes, of any role, are not safe to stop.
 Task<Result<std::vector<std::string>>> start_maintenance(Context context, NodeSelection selection,
                                                          Duration duration);
+
+// From format version 5 on, it keeps the permits of other holders than `selection.permit_holder`.
 Task<Result<std::vector<std::string>>> end_maintenance(Context context, NodeSelection selection);
 
 // As assess_stop(), but a safe stop also starts the maintenance of its nodes. The cluster group
@@ -47,8 +49,8 @@ Task<Result<StopAssessment>> reserve_stop(Context context, NodeSelection selecti
 Task<Result<StopAssessment>> wait_and_reserve_stop(Context context, NodeSelection selection,
                                                    Duration duration);
 
-// As wait_and_reserve_stop(), but with the permit `permit_id`, which is random, not 0 and below
-// kAbandonedPermitFlag. From format version 5 on, it is independent of the nodes' other permits.
+// As wait_and_reserve_stop(), but with the permit `permit_id`, a result of derive_permit_id().
+// From format version 5 on, it is independent of the nodes' other permits.
 Task<Result<StopAssessment>> acquire_stop_permit(Context context, NodeSelection selection,
                                                  Duration duration, uint64_t permit_id);
 

@@ -6,11 +6,14 @@
 
 namespace caldera::management {
 
-// The nodes that an operation applies to. Exactly one member is set.
+// The nodes that an operation applies to. Exactly one of `names`, `host` and `rack` is set.
 struct NodeSelection {
   std::vector<std::string> names;
   std::optional<std::string> host;
   std::optional<std::string> rack;
+  // The operator whose stop permits the operation takes or ends. If it is empty, the permit has no
+  // holder, and an end removes those of all holders.
+  std::string permit_holder;
 };
 
 // Returns the selected elements of `nodes`. A host or a rack selects its nodes of `roles`, and a

@@ -1,4 +1,5 @@
 #include "cli/cluster_operation.h"
+#include "cli/command_record.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/reports.h"
 #include "cli/duration.h"
@@ -16,7 +17,7 @@ constexpr Duration kRestartTimeout = 10min;
 constexpr Duration kProgressInterval = 5s;
 
 struct Arguments {
-  management::NodeSelection selection;
+  management::NodeSelection selection{.permit_holder = get_user_name() + "@" + get_host_name()};
   bool waits = false;
   bool is_forced = false;
   std::optional<std::string> duration;
@@ -152,8 +153,28 @@ Status run_start_maintenance(const GlobalOptions& options, const Arguments& argu
 }
 
 Status run_end_maintenance(const GlobalOptions& options, const Arguments& arguments) {
-  return print_result(options, "Ended maintenance of",
-                      run_operation(options, management::end_maintenance, arguments.selection));
+  management::NodeSelection selection = arguments.selection;
+  if (arguments.is_forced) {
+    selection.permit_holder.clear();
+  }
+  ASSIGN_OR_RETURN(auto names, run_operation(options, management::end_maintenance, selection));
+  ASSIGN_OR_RETURN(const auto nodes, run_operation(options, management::list_nodes));
+  std::vector<std::string> reserved_names;
+  for (const NodeInfo& node : nodes) {
+    if (node.maintenance_end_time && std::erase(names, node.name) != 0) {
+      reserved_names.push_back(node.name);
+    }
+  }
+  if (!names.empty() || options.prints_json) {
+    print_change(options, "Ended maintenance of", "node", names);
+  }
+  if (!reserved_names.empty()) {
+    print_notice(fmt::format(
+        "The permit of {} has ended, if there was one. Another holder keeps {} in maintenance; "
+        "--force ends its permit too.",
+        arguments.selection.permit_holder, describe_names("node", reserved_names)));
+  }
+  return {};
 }
 
 Status print_rebalance(const GlobalOptions& options,
@@ -227,7 +248,8 @@ void add_node_commands(Command& program) {
                         run_start_maintenance)
       .add_optional_text("--duration", arguments.duration, "Such as 90s, 30m or 2h (default: 1h)");
   add_selection_command(maintenance, "end", "End maintenance before it expires",
-                        run_end_maintenance);
+                        run_end_maintenance)
+      .add_flag("--force", arguments.is_forced, "Also end the permits of other holders");
 
   Command rebalance = program.add_group("rebalance", "Move data from full nodes to empty ones");
   rebalance.add_command("start", "Start a rebalance", run_start_rebalance, arguments)

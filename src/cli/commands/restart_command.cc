@@ -1,10 +1,13 @@
 // `caldera cluster restart`: a rolling restart of the storage and metadata nodes.
+#include <fcntl.h>
+
 #include <algorithm>
 #include <map>
 
 #include "cli/cluster_operation.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/reports.h"
+#include "gateway/process_lock.h"
 #include "management/maintenance.h"
 #include "os/process.h"
 #include "protocol/failure_domain.h"
@@ -91,7 +94,7 @@ Status run_on_hosts(const std::string& command, const Nodes& nodes) {
 
 // Before format version 4, metadata nodes are only assessed.
 Task<Result<management::StopAssessment>> acquire_permit(management::Context context, Nodes nodes,
-                                                        Duration duration) {
+                                                        Duration duration, std::string lock_id) {
   const auto select = [](const Nodes& selected) {
     return management::NodeSelection{.names = management::list_node_names(selected)};
   };
@@ -104,18 +107,38 @@ Task<Result<management::StopAssessment>> acquire_permit(management::Context cont
       co_return assessment;
     }
   }
-  const uint64_t permit_id = (context.cluster.get_runtime().random() | 1) & ~kAbandonedPermitFlag;
-  co_return co_await management::acquire_stop_permit(context, select(nodes), duration, permit_id);
+  co_return co_await management::acquire_stop_permit(context, select(nodes), duration,
+                                                     derive_permit_id(lock_id));
+}
+
+// The lock's ID names the permit for `nodes`. So a run continues the permit of a killed one on the
+// same machine, and never that of a running one. The commands inherit the lock, because they may
+// outlive this process.
+Result<ProcessLock> lock_step(const Nodes& nodes) {
+  constexpr int kMaxConcurrentRunCount = 1024;
+  const NodeInfo& node = nodes.front();
+  for (int index = 0;; ++index) {
+    auto lock = ProcessLock::acquire(
+        fmt::format("restart {} {} {} {}", node.name, node.rpc_address, nodes.size(), index));
+    if (lock) {
+      ::fcntl(lock->socket.get_value(), F_SETFD, 0);
+    }
+    if (lock || index == kMaxConcurrentRunCount) {
+      return lock;
+    }
+  }
 }
 
 // `is_resumed`: an earlier restart has stopped at `nodes`, and may have left its permit.
 Status restart_nodes(const GlobalOptions& options, const std::string& command, const Nodes& nodes,
                      bool is_resumed) {
   const Duration timeout = options.get_timeout(kStepTimeout);
-  ASSIGN_OR_RETURN(const management::StopAssessment permit,
-                   run_operation_for(
-                       timeout, options, acquire_permit, nodes,
-                       std::min(timeout + kCommandAllowance, management::kMaxMaintenanceDuration)));
+  ASSIGN_OR_RETURN(const ProcessLock lock, lock_step(nodes));
+  ASSIGN_OR_RETURN(
+      const management::StopAssessment permit,
+      run_operation_for(timeout, options, acquire_permit, nodes,
+                        std::min(timeout + kCommandAllowance, management::kMaxMaintenanceDuration),
+                        lock.id));
   if (!permit.is_safe()) {
     return make_error(ErrorCode::kConflict, "it is not safe to stop its nodes. {}",
                       fmt::join(permit.problems, " "));
@@ -129,7 +152,7 @@ Status restart_nodes(const GlobalOptions& options, const std::string& command, c
   }();
   if (!status && !run_operation(options, management::abandon_stop_permit, permit)) {
     status.error().message += fmt::format(
-        "; its permit may remain: once the nodes are up, run 'caldera maintenance end {}'",
+        "; its permit may remain: once the nodes are up, run 'caldera maintenance end --force {}'",
         fmt::join(permit.reserved_names, " "));
   }
   return status;

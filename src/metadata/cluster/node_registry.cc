@@ -6,10 +6,22 @@
 
 #include "protocol/disk_ownership.h"
 #include "protocol/failure_domain.h"
+#include "protocol/stop_permit.h"
 #include "runtime/network.h"
 
 namespace caldera {
 namespace {
+
+// Keeps the part of `common` that is also in `permits`. An absent `common` has every permit.
+void intersect_permits(const StopPermits& permits, std::optional<StopPermits>& common) {
+  if (!common) {
+    common = permits;
+  }
+  std::erase_if(*common, [&](const auto& permit) { return !permits.contains(permit.first); });
+  for (auto& [permit_id, end_time] : *common) {
+    end_time = std::min(end_time, permits.at(permit_id));
+  }
+}
 
 using Service = proto::ServiceHeartbeatRequest;
 
@@ -398,22 +410,25 @@ void NodeRegistry::add_metadata_aliases(NameList& names) const {
 StopPermits NodeRegistry::collect_inherited_permits(
     const proto::RegisterStorageNodeRequest& request) const {
   std::optional<StopPermits> host_permits;
+  std::optional<StopPermits> rack_permits;
+  const std::string rack = canonicalize_domain_name(request.rack());
   for (const auto& [id, node] : nodes_) {
-    if (node.registration().host() != request.host() || node.is_replaced() ||
-        node.state() == proto::NODE_STATE_RETIRED) {
+    if (node.is_replaced() || node.state() == proto::NODE_STATE_RETIRED) {
       continue;
     }
-    const StopPermits node_permits = load_permits(node);
-    if (!host_permits) {
-      host_permits = node_permits;
+    if (node.registration().host() == request.host()) {
+      intersect_permits(load_permits(node), host_permits);
     }
-    std::erase_if(*host_permits,
-                  [&](const auto& permit) { return !node_permits.contains(permit.first); });
-    for (auto& [permit_id, end_time] : *host_permits) {
-      end_time = std::min(end_time, node_permits.at(permit_id));
+    if (!(rack_permits && rack_permits->empty()) &&
+        canonicalize_domain_name(node.registration().rack()) == rack) {
+      StopPermits node_permits = load_permits(node);
+      std::erase_if(node_permits,
+                    [](const auto& permit) { return (permit.first & kRackPermitFlag) == 0; });
+      intersect_permits(node_permits, rack_permits);
     }
   }
   StopPermits permits = host_permits.value_or(StopPermits());
+  merge_permits(rack_permits.value_or(StopPermits()), permits);
   if (const proto::StorageNodeRecord* const predecessor = find_storage_node(request.name())) {
     merge_permits(load_permits(*predecessor), permits);
   }

@@ -109,7 +109,7 @@ class NodeRegistry {
   void adopt_stored_node(const proto::RegisterStorageNodeRequest& request);
 
   // Returns the permits of the node that has the name of `request`, and those that all nodes of its
-  // host have.
+  // host have, or with kRackPermitFlag all nodes of its rack.
   StopPermits collect_inherited_permits(const proto::RegisterStorageNodeRequest& request) const;
 
   Status check_metadata_maintenance(const proto::ClusterCommand::SetMaintenance& command,

@@ -30,6 +30,10 @@ void update_permits(const proto::ClusterCommand::SetMaintenance& command, uint64
       if (permit_id == 0) {
         return is_named;
       }
+      if ((permit_id & kOperatorPermitFlag) != 0) {
+        return is_named && ((permit.first | kRackPermitFlag) == (permit_id | kRackPermitFlag) ||
+                            permit.first == 0 || is_abandoned(permit.first));
+      }
       return permit.first == permit_id ||
              (is_named && request.ends_other_permits() && is_abandoned(permit.first));
     });

@@ -64,6 +64,23 @@ TEST_F(StopPermitsTest, EndOfOtherPermitsRemovesOnlyAbandonedOnes) {
   EXPECT_EQ(get_end_time("a"), 20);
 }
 
+TEST_F(StopPermitsTest, OperatorEndsOwnAndUnheldPermitsOfTheNamedNodes) {
+  register_disk("a", "first");
+  register_disk("b", "second");
+  set_permit("a", 0, 50);
+  set_permit("a", 7 | kOperatorPermitFlag | kRackPermitFlag, 40);
+  set_permit("a", 8 | kOperatorPermitFlag, 30);
+  set_permit("a", 9, 20);
+  proto::ClusterCommand::SetMaintenance command;
+  command.mutable_request()->add_names("b");
+  command.mutable_request()->set_permit_id(8 | kOperatorPermitFlag);
+  ASSERT_TRUE(registry.set_maintenance(command, kFormatVersion5));
+  set_permit("a", 7 | kOperatorPermitFlag, 0);
+  EXPECT_EQ(get_end_time("a"), 30);
+  set_permit("a", 8 | kOperatorPermitFlag, 0);
+  EXPECT_EQ(get_end_time("a"), 20);
+}
+
 TEST_F(StopPermitsTest, NewDiskInheritsOnlyPermitsOfItsWholeHost) {
   register_disk("a", "first");
   set_permit("a", 7, 30);

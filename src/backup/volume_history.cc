@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "backup/exclusive_creation.h"
 #include "backup/object_listing.h"
 #include "backup/region_index.h"
 
@@ -227,8 +228,13 @@ void expire_oldest_backups(format::Manifest& manifest, uint32_t keep_count) {
 Task<Status> commit_manifest(Repository& repository, VolumeHistory& history,
                              format::Manifest manifest) {
   const uint64_t sequence = history.get_sequence() + 1;
-  const Status status = co_await repository.create_object(
-      format_manifest_name(history.volume_id, sequence), manifest.SerializeAsString());
+  CO_ASSIGN_OR_RETURN(const bool is_conditional, co_await repository.check_conditional_creation());
+  Task<Status> creation =
+      is_conditional ? repository.create_object(format_manifest_name(history.volume_id, sequence),
+                                                manifest.SerializeAsString())
+                     : create_manifest_by_ballot(repository, history.volume_id, sequence,
+                                                 manifest.SerializeAsString());
+  const Status status = co_await std::move(creation);
   if (has_error(status, ErrorCode::kAlreadyExists)) {
     co_return make_concurrency_error(repository, history.volume_id);
   }

@@ -7,6 +7,7 @@
 #include "protocol/client_tag.h"
 #include "protocol/gateway_group.h"
 #include "protocol/volume_serial.h"
+#include "runtime/tls_revocations.h"
 
 namespace caldera {
 namespace {
@@ -76,13 +77,8 @@ Gateway::Gateway(Runtime runtime, Network& client_network, GatewayOptions option
     maps_.background_blocks.emplace(maps_.blocks, run_job_);
   }
   write_path_.get_journal_writer().get_pacer().set_input_deferral(thread_.defer_client_input);
-  if (const TlsStarter start_tls = options_.start_forwarding_tls) {
-    options_.start_forwarding_tls = [this, start_tls](std::unique_ptr<Stream> transport,
-                                                      const TlsServerRequirements& server) {
-      return start_tls(std::move(transport),
-                       {server.host, cluster_.get_runtime().network.get_revocations()});
-    };
-  }
+  options_.start_forwarding_tls =
+      apply_revocations(std::move(options_.start_forwarding_tls), cluster_.get_runtime().network);
 }
 
 Task<> Gateway::adopt_connection(std::unique_ptr<Stream> stream, nbd::Handshake handshake) {

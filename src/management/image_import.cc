@@ -8,6 +8,7 @@
 #include "nbd/reconnecting_client.h"
 #include "protocol/geometry.h"
 #include "protocol/import_name.h"
+#include "runtime/tls_revocations.h"
 
 namespace caldera::management {
 namespace {
@@ -167,6 +168,7 @@ size_t find_block(ByteSpan data, size_t offset, bool is_zero) {
 Task<Result<uint64_t>> import_image(Context context, Network& nbd_network, TlsStarter start_tls,
                                     ImageSource& image, std::string name,
                                     Interruption interruption) {
+  start_tls = apply_revocations(std::move(start_tls), context.cluster.get_runtime().network);
   const RenewableContext steps(context);
   const std::string partial_prefix = format_import_prefix(name);
   CO_RETURN_IF_ERROR(co_await prepare_import(steps, name, partial_prefix));

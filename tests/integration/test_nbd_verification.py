@@ -13,10 +13,12 @@ from urllib.parse import urlsplit
 import pytest
 
 from harness.client import Client
-from harness.cluster import BINARY, Cluster
+from harness.cluster import BINARY, MIB, Cluster
 from harness.gateway_group import NBD_PORT, run_gateway_group
 from harness.load import run_tool
-from harness.waiting import TIMEOUT_SECONDS
+from harness.scenarios import SMALL_CLUSTER, reconfigure_nodes
+from harness.waiting import TIMEOUT_SECONDS, wait_until
+from test_transfer_endings import start_command
 
 OPTION_STARTTLS, OPTION_GO, REPLY_ACK = 5, 7, 1
 OPTION_REPLY_MAGIC = 0x3E889045565A9
@@ -65,6 +67,43 @@ def test_relay_verifies_host_and_role(scratch_directory: Path, role: str,
             finally:
                 guest.kill()
     assert (secret.encode() in option) == is_accepted
+
+
+def create_revoked_gateway_credentials(cluster: Cluster) -> Path:
+    """Enables TLS at gateway-0, and returns a revoked certificate for its host."""
+    reconfigure_nodes(cluster, "gateway-0", nbd_tls="required")
+    directory = cluster.directory / "credentials"
+    cluster.run("credentials", "create", "leaked", "--role=gateway", "--dir", directory,
+                "--hosts", cluster.get_nodes()["gateway-0"]["host"])
+    cluster.run("credentials", "revoke", directory / "leaked.pem", "--force", "--yes")
+    return directory / "leaked.pem"
+
+
+def replace_gateway(cluster: Cluster) -> socket.socket:
+    """Kills gateway-0, and returns a listener at its address."""
+    address = (cluster.get_nodes()["gateway-0"]["host"], NBD_PORT)
+    cluster.kill_nodes("gateway-0")
+
+    def try_listen() -> socket.socket | None:
+        with contextlib.suppress(OSError):
+            return socket.create_server(address)
+        return None
+
+    return wait_until(try_listen, "the gateway has released its port")
+
+
+def test_import_refuses_a_revoked_certificate(start_cluster) -> None:
+    cluster: Cluster = start_cluster(**SMALL_CLUSTER)
+    credentials_path = create_revoked_gateway_credentials(cluster)
+    with start_command(cluster, "volume", "import", "-", "vm", "--size", 32 * MIB,
+                       stdin=subprocess.PIPE) as process, ThreadPoolExecutor() as executor:
+        process.stdin.write(bytes(16 * MIB))  # The import has connected once it has read these.
+        with replace_gateway(cluster) as listener:
+            executor.submit(process.stdin.write, b"x" * 16 * MIB)
+            try:
+                assert receive_tls_option(listener, credentials_path) == b""
+            finally:
+                process.kill()
 
 
 @pytest.mark.parametrize("is_group", [False, True])

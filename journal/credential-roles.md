@@ -32,3 +32,13 @@ not measured.
 
 - A gateway or a worker can load any map and read any fragment. That needs capabilities for each volume.
 - A metadata node without a replica of the cluster group does not store revocations.
+
+## Narrowing a gateway's access
+
+A model examined three ways, and built none. `known_issues/test_credential_limits.py` shows the registration under another name.
+
+| Option | Why not |
+|---|---|
+| Load only the maps of opened attachments | A storage node serves any fragment by its name, and the names are consecutive. Storage nodes would need capabilities, which are a new protocol. |
+| Require the node's name in its certificate | Released certificates may have any name, so an upgrade would lock nodes out. |
+| Bind a name to the first serial number that registers it | The replacement of a credential would then need a new command. |

@@ -21,7 +21,14 @@ No disk changes its owner, and the executable of 0.3.0 needs nothing that the ne
 ## Limits
 
 Nodes can still signal each other, and the storage nodes of a host can open each other's devices. A file outside the three
-directories is not hidden.
+directories is not hidden. A model examined these ways to narrow that, and built none:
+
+| Option | Why not |
+|---|---|
+| `PrivatePIDs=` | It needs systemd 257, and Debian 12 has 252. |
+| A filter of `kill` | `abort()` needs `tgkill`, which reaches other processes too. |
+| `DeviceAllow=` | The unit is a template, and only the node's configuration names its devices. |
+| The caller's address and serial number in a command's audit record | An admin's program can omit the record, since each change is a request of its own to any shard. Only a record of every request, at every leader, would bind it. |
 
 ## OpenSSL
 

@@ -8,6 +8,7 @@
 
 **Fix.** It reports the link until a ping succeeds, or the node is drained or replaced.
 
-**What remains.** A node that was down at the gateway's start counts as reachable until its turn and 10 s more have passed.
+A node that was down at the gateway's start also counted as tested. The report now lists such nodes after its marker, the gateway pings them when they return,
+and the guards wait while one of them is up. Reporting them as unreachable would have lowered the health after each start.
 
-**Test.** `test_reboot_does_not_hide_a_cut_link`, whose case with a restarted gateway is expected to fail.
+**Test.** `test_reboot_does_not_hide_a_cut_link`.

@@ -8,4 +8,4 @@ Found by three models that tested backups and everyday use.
 | A non-blocking pipe failed the transfer. | `EAGAIN` counted as an error. | The same poll precedes a retry. |
 | `trash move` during an export left `export-*`. | A shard hides the snapshots in the trash, which the export took for a deletion. | From format 5, the shard deletes such a snapshot in the trash. Before that, the error names it. |
 
-`--timeout` still does not limit the wait for a pipe. The test is `tests/integration/test_transfer_endings.py`.
+The test is `tests/integration/test_transfer_endings.py`.

@@ -99,7 +99,7 @@ def test_import_refuses_a_revoked_certificate(start_cluster) -> None:
                        stdin=subprocess.PIPE) as process, ThreadPoolExecutor() as executor:
         process.stdin.write(bytes(16 * MIB))  # The import has connected once it has read these.
         with replace_gateway(cluster) as listener:
-            executor.submit(process.stdin.write, b"x" * 16 * MIB)
+            executor.submit(process.communicate, b"x" * 16 * MIB)
             try:
                 assert receive_tls_option(listener, credentials_path) == b""
             finally:

@@ -1,0 +1,14 @@
+# The padding of small chunks exposes data on unequal racks (open)
+
+**Found by** a model that filled unequal racks on real processes.
+
+**Symptom.** Racks of 5, 5, 5 and 2 nodes had disks of 64 MiB. Writes of 256 KiB filled one volume to 90% of `writable_bytes`, without a fault or an overwrite.
+`writable_bytes` was then 0, and 31 chunks stayed with over 3 fragments in a rack, although the documented limit is 95%. `status` had warned from 75% on.
+Writes of 260 KiB exposed chunks at 83%, and continued at about 4 MiB/s until 95%. Writes of 1 MiB exposed none at 90%.
+
+**Cause.** A row has a checksum, and a fragment takes whole pages, so one of 32 KiB takes 36 KiB. The live bytes count only blocks. The small rack is therefore full
+while `HostSpaces::can_keep_rack_limit` still holds: placement gives up the limit, and the gateway throttles as in a full cluster.
+
+**Fix.** None was tried. A candidate is to include the padding in the live bytes.
+
+**Test.** `tests/integration/known_issues/test_chunk_padding.py`, an expected failure.

@@ -68,6 +68,11 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - A clone's `chain_depth` may stop being an upper bound after a partial flattening in another shard skips a map that awaits a full one.
 - A flattening scans a sparse volume 1 GiB at a time. A volume of 1 PiB with 1 GiB of scattered writes once delayed the release of
   another volume's snapshot by 68 s.
+- If the backups of a volume group's members lag differently, they may skip different runs, and keep no snapshot in common.
+- `status` omits the backups without a warning if their listing fails or a shard is down (`assess_schedules`).
+- A deletion that is pending while its shard is down may apply after a recovery has detached the volume, although the attachment would have refused it.
+- `volume usage NAME` fails for a clone whose parent a recovery has lost. A restore fails at once if no gateway runs at its start.
+- Seen once: `volume export` to `rclone serve s3` 1.73 repeated its first `POST` until the timeout, and reported a server failure with status 200.
 - Untried: a thread migration during a resend; a restore of metadata with write records; the witness
   probe among mixed releases; recoveries beside expired credentials.
 - No tester has run over 128 GiB of real data in one volume.

@@ -50,7 +50,6 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - A chunk with all fragments in racks with surplus space has the score 0, so cleaning skips it until it is spread (`compute_victim_score`).
 - While the space budget of repair is used up, the rebuilds of replaced and damaged disks also run one at a time (`RepairPlanner::claim_job`).
 - A hung disk whose log backlog is full rejects appends at once and passes probes, which may also [fill a small cluster](bugs/failed-attempts-fill-disks.md).
-- The live limit also omits the [padding of small chunks](bugs/padding-exposes-chunks.md), so writes of 256 KiB may use up the reserve for repair.
 
 ## Tools
 

@@ -8,10 +8,11 @@ from selenium.webdriver import Keys
 from harness.api import ApiClient
 from harness.client import BLOCK_SIZE, Client, ModelClient
 from harness.cluster import MIB
+from harness.load import repeat_in_background
 from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import wait_until
 from known_issues.test_gateway_of_uri import wait_until_down
-from test_dashboard import VOLUME_NAMES, page, sign_in
+from test_dashboard import VOLUME_NAMES, check_phone_width, page, sign_in
 
 __all__ = ["page"]  # Fixtures.
 
@@ -85,7 +86,7 @@ def test_tolerance_of_zero_stands_out(cluster, page):
     page.wait_for_texts("#tolerance dd:nth-of-type(2)", ["0"])
 
     assert get_style() != initial_style, f"0 has the style of 3: {initial_style}"
-    page.wait_for_text("#exhausted-tolerance", "stall writes")
+    page.wait_for_text("#exhausted-tolerance", "writes")
 
 
 def test_node_in_maintenance_is_shown_as_down(cluster, page):
@@ -152,6 +153,14 @@ def test_snapshot_button_responds_to_a_tap(cluster, page):
 
     assert state == "true", "the button does not show that its tap has arrived"
     page.wait_for_text("#volume-table .snapshot", "monday")
+
+
+def test_busiest_volumes_fit_a_phone(cluster, page):
+    client = Client(cluster.create_attached_volume("vm", MIB))
+    sign_in(cluster, page)
+    with repeat_in_background(lambda: client.write(0, b"w" * BLOCK_SIZE)):
+        page.wait_for_text("#busiest", "vm")
+        check_phone_width(page)
 
 
 def test_latency_peak_includes_a_stall(cluster, page):

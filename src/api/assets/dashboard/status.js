@@ -6,10 +6,10 @@ import {formatCount, formatSize} from "./format.js";
 import {Poller} from "./poller.js";
 import {getVolumePrefix} from "./session.js";
 
-const EFFECTS_OF_NEXT_FAILURE = Object.entries({
-  tolerated_data_failure_count: "make data unreadable",
-  tolerated_write_failure_count: "stall writes",
-  tolerated_metadata_failure_count: "stall the metadata service",
+const TOLERANCE_SUBJECTS = Object.entries({
+  tolerated_data_failure_count: "reads",
+  tolerated_write_failure_count: "writes",
+  tolerated_metadata_failure_count: "metadata",
 });
 
 // Only the cluster group can verify an issued token. With any other, its outage is in the status.
@@ -27,11 +27,11 @@ async function loadStatus() {
 }
 
 function renderExhaustedTolerance(status) {
-  const effects = EFFECTS_OF_NEXT_FAILURE
+  const subjects = TOLERANCE_SUBJECTS
       .filter(([name]) => status.metadata_available && status[name] === 0)
-      .map(([, effect]) => effect);
+      .map(([, subject]) => subject);
   updateText(getElement("exhausted-tolerance"),
-             effects.length ? `One more failure can ${effects.join(", or ")}.` : "");
+             subjects.length ? `No failure tolerance is left for ${subjects.join(" and ")}.` : "");
 }
 
 function renderStatus(status) {

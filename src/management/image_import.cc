@@ -3,17 +3,21 @@
 #include <algorithm>
 
 #include "management/attachments.h"
+#include "management/requests.h"
 #include "management/snapshots.h"
+#include "management/targets.h"
 #include "management/volumes.h"
 #include "nbd/reconnecting_client.h"
 #include "protocol/geometry.h"
 #include "protocol/import_name.h"
+#include "protocol/volume_methods.h"
 #include "runtime/tls_revocations.h"
 
 namespace caldera::management {
 namespace {
 
 // A gateway gets the connection attempts that start within this time.
+constexpr Duration kListingTimeout = 10s;
 constexpr Duration kGatewayConnectTimeout = 100ms;
 
 struct GatewayConnection {
@@ -136,18 +140,34 @@ Task<Status> publish_volume(RenewableContext steps, std::string partial_name, st
   co_return co_await rename_volume(steps.renew_deadline(), partial_name, name);
 }
 
+// Omits the shards that do not answer soon, so that a restore works during their outage.
+Task<std::set<std::string>> list_partial_volumes(Context context, std::string prefix) {
+  context.deadline = std::min(context.deadline, get_time() + kListingTimeout);
+  std::set<std::string> names;
+  std::ignore = co_await run_for_each_shard(context, [&](ShardId shard) {
+    return read_pages(context, shard, methods::kListVolumes, {}, [&](const auto& page) {
+      for (const proto::VolumeInfo& volume : page.volumes()) {
+        if (volume.name().starts_with(prefix)) {
+          names.insert(volume.name());
+        }
+      }
+    });
+  });
+  co_return names;
+}
+
 // Fails if the volume `name` exists, and deletes what earlier imports of it have left. One that is
 // still running then fails.
 Task<Status> prepare_import(RenewableContext steps, std::string name, std::string partial_prefix) {
   CO_RETURN_IF_ERROR(validate_name("volume", name));
-  CO_ASSIGN_OR_RETURN(const auto volumes, co_await list_volumes(steps.renew_deadline()));
-  if (std::ranges::count(volumes, name, &VolumeInfo::name) > 0) {
+  CO_ASSIGN_OR_RETURN(const auto locations,
+                      co_await find_volumes(steps.renew_deadline(), std::span(&name, 1)));
+  if (locations.front().volume() != 0) {
     co_return make_error(ErrorCode::kAlreadyExists, "volume '{}' already exists", name);
   }
-  for (const VolumeInfo& volume : volumes) {
-    if (volume.name.starts_with(partial_prefix)) {
-      CO_RETURN_IF_ERROR(co_await delete_partial_volume(steps, volume.name));
-    }
+  for (const std::string& partial_name :
+       co_await list_partial_volumes(steps.renew_deadline(), partial_prefix)) {
+    CO_RETURN_IF_ERROR(co_await delete_partial_volume(steps, partial_name));
   }
   co_return Status();
 }

@@ -138,10 +138,14 @@ Attempt attempt_request(const CurlLibrary& curl, const S3Options& options, const
   curl_off_t content_length = 0;
   curl.easy_getinfo(handle.get(), CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &content_length);
   attempt.response.content_length = std::max<curl_off_t>(content_length, 0);
-  if (curl_header* etag = nullptr;
-      curl.easy_header(handle.get(), "ETag", 0, CURLH_HEADER, -1, &etag) == CURLHE_OK) {
-    attempt.response.etag = etag->value;
-  }
+  const auto get_header = [&](const char* name) -> std::string {
+    curl_header* header = nullptr;
+    return curl.easy_header(handle.get(), name, 0, CURLH_HEADER, -1, &header) == CURLHE_OK
+               ? header->value
+               : "";
+  };
+  attempt.response.etag = get_header("ETag");
+  attempt.response.upload_tag = get_header(kUploadTagHeader);
   curl.easy_reset(handle.get());
   return attempt;
 }

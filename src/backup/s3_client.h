@@ -25,6 +25,9 @@ struct S3Options {
 // Makes a request fail if its object exists.
 inline constexpr const char* kCreateOnlyHeader = "If-None-Match: *";
 
+// Metadata with which a writer recognizes its own object.
+inline constexpr const char* kUploadTagHeader = "x-amz-meta-caldera-upload";
+
 struct S3Request {
   std::string method;
   S3Address address;
@@ -39,6 +42,7 @@ struct S3Request {
 struct S3Response {
   std::string body;
   std::string etag;
+  std::string upload_tag;  // The value of kUploadTagHeader.
   uint64_t content_length = 0;
 };
 

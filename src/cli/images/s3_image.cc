@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <random>
 
 #include "backup/s3_store.h"
 #include "base/checksum.h"
@@ -74,10 +75,12 @@ Status check_object_absent(const S3Options& options, const S3Address& address) {
 
 class MultipartUpload final : public OutputStream {
  public:
-  MultipartUpload(S3Options options, S3Address address, std::string upload_id, uint64_t part_size)
+  MultipartUpload(S3Options options, S3Address address, std::string upload_id,
+                  std::string upload_tag, uint64_t part_size)
       : options_(std::move(options)),
         address_(std::move(address)),
         upload_id_(std::move(upload_id)),
+        upload_tag_(std::move(upload_tag)),
         part_size_(part_size) {}
 
   ~MultipartUpload() override {
@@ -136,9 +139,12 @@ class MultipartUpload final : public OutputStream {
                                            "CompleteMultipartUploadResult"},
                                           stop);
     // An attempt whose response was lost may have completed it, and so have ended the upload.
-    if (has_error(response, ErrorCode::kNotFound)) {
+    // Some servers check kCreateOnlyHeader first.
+    const bool has_ended = has_error(response, ErrorCode::kNotFound);
+    if (has_ended || has_error(response, ErrorCode::kAlreadyExists)) {
       const auto object = send_s3_request(options_, {"HEAD", address_}, stop);
-      if (object && object->content_length == uploaded_bytes_) {
+      if (object && object->content_length == uploaded_bytes_ &&
+          (object->upload_tag.empty() ? has_ended : object->upload_tag == upload_tag_)) {
         return {};
       }
     }
@@ -169,6 +175,7 @@ class MultipartUpload final : public OutputStream {
   S3Options options_;
   S3Address address_;
   std::string upload_id_;
+  std::string upload_tag_;
   uint64_t part_size_;
   std::string part_;
   uint32_t part_count_ = 0;
@@ -215,10 +222,16 @@ Result<std::unique_ptr<OutputStream>> create_s3_image(const S3Options& options,
   }
   RETURN_IF_ERROR(check_object_absent(options, address));
   RETURN_IF_ERROR(check_no_other_lock(options, address));
+  std::random_device random;
+  const std::string tag = fmt::format("{:08x}{:08x}", random(), random());
   ASSIGN_OR_RETURN(
       const S3Response response,
-      send_until_interrupted(
-          options, {"POST", address, {{"uploads", ""}}, {}, {}, "InitiateMultipartUploadResult"}));
+      send_until_interrupted(options, {"POST",
+                                       address,
+                                       {{"uploads", ""}},
+                                       {fmt::format("{}: {}", backup::kUploadTagHeader, tag)},
+                                       {},
+                                       "InitiateMultipartUploadResult"}));
   ASSIGN_OR_RETURN(const auto ids, backup::find_xml_values(
                                        response.body, "InitiateMultipartUploadResult.UploadId"));
   if (ids.empty()) {
@@ -226,7 +239,7 @@ Result<std::unique_ptr<OutputStream>> create_s3_image(const S3Options& options,
                       format_s3_address(address));
   }
   return std::make_unique<MultipartUpload>(
-      options, address, ids.front(),
+      options, address, ids.front(), tag,
       std::max(kMinPartSize, divide_round_up(size_bytes, kMaxPartCount)));
 }
 

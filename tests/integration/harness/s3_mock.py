@@ -92,6 +92,7 @@ class S3Mock:
     def __init__(self, page_size=1000, tls_context=None):
         self.objects, self.uploads, self.hook = {}, {}, None
         self.stale_etags = {}  # By key: what listings show instead of the contents' digest.
+        self.metadata = {}  # The x-amz-meta-* headers, by upload ID or by key.
         self.page_size = page_size
         self.lock = threading.RLock()
         self.server = Server(("127.0.0.1", 0), RequestHandler)
@@ -139,6 +140,7 @@ class S3Mock:
                 return make_error_response(404, "NoSuchKey")
             contents = self.objects[request.key]
         headers = {"ETag": compute_etag(contents[:4096] + contents[-4096:])}
+        headers |= self.metadata.get(request.key, {})
         if "range" in request.headers:
             first, last = map(int, request.headers["range"].removeprefix("bytes=").split("-"))
             return Response(206, contents[first:last + 1], headers)
@@ -148,12 +150,15 @@ class S3Mock:
         if request.headers.get("if-none-match") == "*" and request.key in self.objects:
             return make_error_response(412, "PreconditionFailed")
         self.objects[request.key] = contents
+        self.metadata[request.key] = self.metadata.pop(request.query.get("uploadId"), {})
         return None
 
     def apply_multipart_request(self, request):
         if "uploads" in request.query:
             upload_id = secrets.token_urlsafe(24)
             self.uploads[upload_id] = {}
+            self.metadata[upload_id] = {name: value for name, value in request.headers.items()
+                                        if name.startswith("x-amz-meta-")}
             return Response(200, XML_DECLARATION + (
                 f"<InitiateMultipartUploadResult><UploadId>{upload_id}</UploadId>"
                 "</InitiateMultipartUploadResult>").encode())

@@ -105,9 +105,9 @@ class ClusterSnapshot final : public SnapshotSource {
     co_return *std::move(result);
   }
 
-  // Fails if another shard, which has an ancestor of the snapshot's map, does not answer.
-  Task<Status> probe_ancestors() {
-    for (MapReference reference = snapshot_.reference; !reference.is_severed();) {
+  // Fails if another shard, which has an ancestor of the map of `snapshot`, does not answer.
+  Task<Status> probe_ancestors(const LoadedSnapshot& snapshot) {
+    for (MapReference reference = snapshot.reference; !reference.is_severed();) {
       proto::LoadMapRequest request;
       request.set_map(reference.map.value);
       const Duration timeout = readers_.unavailable_shards.contains(reference.shard)
@@ -121,8 +121,8 @@ class ClusterSnapshot final : public SnapshotSource {
       } else if (reference.shard != snapshot_.reference.shard) {
         readers_.unavailable_shards.insert(reference.shard);
         co_return make_error(ErrorCode::kUnavailable,
-                             "the snapshot inherits blocks from shard {}, which does not answer",
-                             reference.shard);
+                             "snapshot '{}' inherits blocks from shard {}, which does not answer",
+                             snapshot.description.snapshot_name(), reference.shard);
       }
       if (!header || !*header || !(*header)->has_parent()) {
         break;
@@ -138,7 +138,10 @@ class ClusterSnapshot final : public SnapshotSource {
       co_await sleep_for(kProbeInterval);
     }
     while (true) {
-      CO_RETURN_IF_ERROR(co_await probe_ancestors());
+      CO_RETURN_IF_ERROR(co_await probe_ancestors(snapshot_));
+      if (base_) {
+        CO_RETURN_IF_ERROR(co_await probe_ancestors(*base_));
+      }
       co_await sleep_for(kProbeInterval);
     }
   }

@@ -374,7 +374,14 @@ Task<Result<CreatedBackup>> attempt_backup(Repository& repository, SnapshotSourc
                            "{}@{} already has an incremental backup: take a new snapshot",
                            snapshot.volume_name(), snapshot.snapshot_name());
     }
+    const Status status = co_await check_objects_listed(repository, *backup);
     CO_RETURN_IF_ERROR(co_await confirm_history(repository, history));
+    if (is_object_lost(status)) {
+      co_return make_error(ErrorCode::kAlreadyExists,
+                           "{}@{} already has a backup, which is lost: take a new snapshot; {}",
+                           snapshot.volume_name(), snapshot.snapshot_name(), status.error());
+    }
+    CO_RETURN_IF_ERROR(status);
   } else {
     if (std::cmp_greater_equal(history.manifest.backups_size(), kMaxBackupCount)) {
       co_return make_error(ErrorCode::kNoSpace, "volume '{}' has the limit of {} backups",

@@ -55,7 +55,8 @@ void correct_future_times(format::Manifest& manifest);
 // Returns the backup of the newest snapshot, which need not be the last upload. Requires a backup.
 const format::Backup& find_newest_backup(const format::Manifest& manifest);
 
-// Fails with an error that is_object_lost() accepts if `backup` lacks an object.
+// Fails with an error that is_object_lost() accepts if `backup` lacks an object, or if a pack with
+// a changed ETag is damaged.
 Task<Status> check_objects_listed(Repository& repository, const format::Backup& backup);
 
 // Removes backups from the start of the list, and adds the objects that only they use to the

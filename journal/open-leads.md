@@ -11,6 +11,7 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 | Seen once in a simulation: after 6 of 12 disks were replaced in turn, a draining node crashed and the originals returned, a block did not answer. | |
 | A proxy before a gateway outside a group hides a dead client. A relay on a full copy-on-write file system cannot store a guest's URI. | [bugs/delayed-first-write.md](bugs/delayed-first-write.md) |
 | A shared write that is resent after the cluster group, but before its shard, has activated format version 3 may apply twice. | [bugs/shared-write-applied-twice.md](bugs/shared-write-applied-twice.md) |
+| A handover to a direct owner's own client clears `owner_host`, and its open connection may never store it again. A second host with the URI could then write. | `Ownership::hand_over` |
 | A shard activates a format from an unconfirmed view when it creates a volume. | `Shard::create_volumes` |
 | A displaced client returns after an undetected rollback of the metadata. | [writer-identity.md](writer-identity.md) |
 | Damage to a log's last batch passes for a torn write. No background check finds a wrong cell with a valid checksum. | [bad-sectors.md](bad-sectors.md) |
@@ -23,6 +24,10 @@ Suspicions that models had while they tested or fixed the system. None has a tes
   Two real workers without jobs kept their sessions through over 30 elections beside [7,200 stub nodes](bugs/busy-leader-counts-as-slow.md). The remaining suspects are overloaded
   machines of the workers, and the [unused sessions](cluster-failover.md#204-sessions-of-workers-were-closed-after-add-shards) that a repeated `OpenSession` leaves.
 - A forced attach between the two requests of `volume unmap`, or of the OpenStack driver's detach, can make it revoke the new attachment's client of the same number.
+- A repeated `os-terminate_connection` looks like `os-force_detach`, and may revoke the client of an instance on that host. If a host's two attachments are deleted concurrently, neither may revoke its clients.
+- A forwarder resets its connection to the holder once the client has closed, so a paused holder may lose the `DISC` that releases the lock.
+- `attach_snapshots` passes no holder to `select_uri_gateway`, so after a change of `nbd_tls` a snapshot's new URI may name a gateway that cannot forward it.
+- Seen in 66 of 82 handovers to a waiting guest: the former owner's next write got `EIO` instead of `EPERM`. Probably `end_instance_writes` closed its connection, which made it a retry.
 - A dead guest's `ACQUIRE` in transit can take a free lock before its `RELEASE`, and fence a second, live destination.
 - A resent `RELEASE` of a fenced guest, or that of a reader which has closed earlier, can cancel a handover's reservation for its client.
 - If a gateway has stopped reading a direct owner's connection, a TCP timeout may count as a close, which lets a new attach take over.

@@ -34,6 +34,7 @@ WritePath::WritePath(MapContext& context, const IoJobRunner& run_job, const Gate
       direct_write_block_count_(options.direct_write_block_count),
       no_space_timeout_(options.no_space_timeout),
       throttle_(nodes_),
+      reconciliation_(context.io.cluster),
       destager_(context, run_job, options),
       committer_(context.io.cluster, destager_),
       journal_writer_(context.io, committer_, throttle_, options.journal),
@@ -176,8 +177,12 @@ Task<bool> WritePath::is_overwrite_in_outage(const BlockWrite& write) {
 
 // The timeout restarts whenever reclamation makes progress.
 Task<bool> WritePath::should_wait_for_space(BlockWrite& write) {
-  const bool waits_for_nodes = co_await is_overwrite_in_outage(write);
+  const bool is_in_outage = co_await is_overwrite_in_outage(write);
   const bool adds_data = co_await has_unmapped_blocks(write);
+  // The end of a shard's outage may free the space of the retained sources.
+  const bool waits_for_nodes =
+      is_in_outage ||
+      ((!adds_data || !nodes_.get_space().is_at_live_limit) && reconciliation_.is_pending());
   const Instant now = get_time();
   Instant& fail_fast_end_time = adds_data ? unmapped_fail_fast_end_time_ : fail_fast_end_time_;
   if (now < fail_fast_end_time && !waits_for_nodes) {

@@ -2,6 +2,7 @@
 
 #include "gateway/direct_writer.h"
 #include "gateway/journal_writer.h"
+#include "gateway/reconciliation_watch.h"
 #include "gateway/space_throttle.h"
 
 namespace caldera {
@@ -48,6 +49,7 @@ class WritePath {
   uint32_t direct_write_block_count_;
   Duration no_space_timeout_;
   SpaceThrottle throttle_;
+  ReconciliationWatch reconciliation_;
   // Until then, a write without space fails at once: any write, or only one to unmapped blocks.
   Instant fail_fast_end_time_;
   Instant unmapped_fail_fast_end_time_;

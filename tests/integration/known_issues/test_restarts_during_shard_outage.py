@@ -6,12 +6,12 @@ from harness.client import Client, generate_data
 from harness.cluster import KIB, MIB
 from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER, get_outcome, reconfigure_nodes
-from harness.waiting import TIMEOUT_SECONDS
 from soak.support import add_second_shard, run_shard_nodes
 
 VOLUME_SIZE = 96 * MIB  # About 40% of the capacity.
 WRITE_SIZE = 16 * KIB
 OVERWRITTEN_MIB = 400
+STALL_SECONDS = 20
 
 
 @expect_failure("a restarted disk is unconfirmed for all shards until every shard has answered")
@@ -32,6 +32,7 @@ def test_overwrites_continue_after_restarts_while_another_shard_is_down(start_cl
     for written_mib in range(OVERWRITTEN_MIB):
         cookies = [client.begin_write(generator.randrange(0, VOLUME_SIZE, WRITE_SIZE), data)
                    for _ in range(MIB // WRITE_SIZE)]
-        outcomes = {get_outcome(client, cookie, TIMEOUT_SECONDS) for cookie in cookies}
-        check_promise("ENOSPC" not in outcomes, f"ENOSPC after {written_mib} MiB of overwrites")
-        assert outcomes == {"ok"}
+        for cookie in cookies:
+            outcome = get_outcome(client, cookie, STALL_SECONDS)
+            check_promise(outcome != "timeout", f"overwrites wait after {written_mib} MiB")
+            assert outcome == "ok"

@@ -47,6 +47,7 @@ Result<Placement> NodeSelector::choose_placement(proto::SpaceClass space_class,
     fill_from_copysets(selection, choose_copyset(constraints), constraints);
   }
   RETURN_IF_ERROR(fill_from_cluster(selection, constraints));
+  RETURN_IF_ERROR(limit_provisional_nodes(make_stripe_selection(), selection, constraints));
 
   Placement placement;
   for (uint32_t index = 0; index < kFragmentCount; ++index) {
@@ -111,10 +112,12 @@ Result<NodeId> NodeSelector::choose_replacement(const Placement& placement, uint
   std::vector<NodeId> all_excluded(excluded.begin(), excluded.end());
   all_excluded.push_back(placement[index]);
   const Constraints constraints{space_class, all_excluded};
+  const SpreadSelection fixed = selection;
   if (!table_.get_copysets().empty()) {
     fill_from_copysets(selection, find_closest_copyset(placement), constraints);
   }
   RETURN_IF_ERROR(fill_from_cluster(selection, constraints));
+  RETURN_IF_ERROR(limit_provisional_nodes(fixed, selection, constraints));
   return selection.get_nodes().back().node;
 }
 
@@ -147,6 +150,12 @@ bool NodeSelector::is_well_spread(const Placement& placement) const {
     }
   }
   return selection.is_complete();
+}
+
+bool NodeSelector::depends_on_provisional_nodes(const Placement& placement) const {
+  table_.update(cluster_, failures_.get_probed_nodes());
+  return std::ranges::count_if(placement, [&](NodeId node) { return is_provisional(node); }) >
+         kParityFragmentCount;
 }
 
 bool NodeSelector::accepts_writes(NodeId node) const {
@@ -333,6 +342,65 @@ Status NodeSelector::fill_from_cluster(SpreadSelection& selection, Constraints c
   }
   return make_error(ErrorCode::kUnavailable, "{} storage hosts are usable, expected {}", host_count,
                     kFragmentCount);
+}
+
+// A node that is only late is no reason for a fourth provisional one. The rack limit is one.
+Status NodeSelector::limit_provisional_nodes(SpreadSelection fixed, SpreadSelection& selection,
+                                             Constraints constraints) {
+  const auto count_provisional = [&](std::span<const NodeLocation> locations) {
+    return std::ranges::count_if(
+        locations, [&](const NodeLocation& location) { return is_provisional(location.node); });
+  };
+  const auto to_span = [](const SpreadSelection& stripe) {
+    return std::span(stripe.get_nodes().data(), stripe.get_nodes().size());
+  };
+  const auto added = to_span(selection).subspan(fixed.get_nodes().size());
+  if (count_provisional(to_span(selection)) <= kParityFragmentCount ||
+      count_provisional(added) == 0 ||
+      std::ranges::count_if(table_.get_nodes(), [](const auto& entry) {
+        return entry.second.is_up && !entry.second.is_provisional;
+      }) < kDataFragmentCount) {
+    return {};
+  }
+  size_t rack_limit = get_rack_limit();
+  for (const NodeLocation& location : added) {
+    rack_limit = std::max<size_t>(
+        rack_limit,
+        std::ranges::count(selection.get_nodes(), location.rack_index, &NodeLocation::rack_index));
+    if (!is_provisional(location.node)) {
+      fixed.add_unchecked(location);
+    }
+  }
+  const std::vector<NodeId> nodes = list_active_nodes();
+  const auto try_complete = [&](SpreadSelection limited) -> std::optional<SpreadSelection> {
+    const std::vector<Candidate> candidates = rank_candidates(nodes, constraints);
+    for (const bool takes_provisional : {false, true}) {
+      for (const Candidate& candidate : candidates) {
+        if (candidate.is_provisional == takes_provisional && !limited.is_complete() &&
+            (!takes_provisional || count_provisional(to_span(limited)) < kParityFragmentCount)) {
+          limited.try_add(candidate.location, rack_limit);
+        }
+      }
+    }
+    return limited.is_complete() ? std::optional(std::move(limited)) : std::nullopt;
+  };
+  for (const bool allows_suspect : {false, true}) {
+    constraints.allows_suspect = allows_suspect;
+    if (std::optional<SpreadSelection> limited = try_complete(fixed)) {
+      selection = *std::move(limited);
+      return {};
+    }
+  }
+  if (!std::exchange(constraints.excluded, {}).empty() && try_complete(fixed)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "only a fourth provisional node can replace a node that is late");
+  }
+  return {};
+}
+
+bool NodeSelector::is_provisional(NodeId node) const {
+  const auto entry = table_.get_nodes().find(node);
+  return entry != table_.get_nodes().end() && entry->second.is_provisional;
 }
 
 NodeLocation NodeSelector::get_location(NodeId node) const {

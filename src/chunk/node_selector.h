@@ -51,6 +51,9 @@ class NodeSelector {
   // and more than an even share.
   bool is_well_spread(const Placement& placement) const;
 
+  // Whether over 3 of the nodes are provisional, so that the stripe may vanish with their disks.
+  bool depends_on_provisional_nodes(const Placement& placement) const;
+
   // Whether `node` is down in the view, or recently failed or delayed a request.
   bool is_suspect(NodeId node) const { return failures_.is_suspect(node); }
 
@@ -116,6 +119,12 @@ class NodeSelector {
   void fill_from_copysets(SpreadSelection& selection, size_t copyset_index,
                           Constraints constraints);
   Status fill_from_cluster(SpreadSelection& selection, Constraints constraints);
+
+  // Replaces the provisional nodes that `selection` adds to `fixed`, if it has over 3 of them and
+  // can do without. Fails with kUnavailable if that needs only an excluded node that still works.
+  Status limit_provisional_nodes(SpreadSelection fixed, SpreadSelection& selection,
+                                 Constraints constraints);
+  bool is_provisional(NodeId node) const;
 
   NodeLocation get_location(NodeId node) const;
   std::vector<NodeId> list_active_nodes() const;

@@ -71,6 +71,14 @@ void JournalPlacer::review_after_view_change() {
     placement_ = nullptr;
     return;
   }
+  // Its nodes may have restarted on other disks since it was chosen.
+  if (io_.nodes.depends_on_provisional_nodes(*placement_)) {
+    const auto placement = io_.nodes.choose_placement(proto::SPACE_CLASS_USER);
+    if (placement && !io_.nodes.has_unresponsive_node(*placement) &&
+        !io_.nodes.depends_on_provisional_nodes(*placement)) {
+      set_placement(*placement);
+    }
+  }
   // A placement that was chosen while a rack was down or late must not outlast that fault.
   if (io_.nodes.is_well_spread(*placement_)) {
     return;

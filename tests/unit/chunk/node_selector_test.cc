@@ -85,6 +85,43 @@ TEST(NodeSelectorTest, RackLimitYieldsWhenARackIsDown) {
             (std::vector<size_t>{4, 4, 3}));
 }
 
+class ProvisionalNodesTest : public testing::Test {
+ protected:
+  ProvisionalNodesTest() {
+    for (size_t index = 0; index < 6; ++index) {
+      cluster.get_node_info(cluster.nodes[index].id).set_is_provisional(true);
+    }
+    cluster.refresh_view();
+  }
+
+  size_t count_provisional(const Placement& placement) {
+    return std::ranges::count_if(
+        placement, [&](NodeId node) { return cluster.get_node_info(node).is_provisional(); });
+  }
+
+  FakeCluster cluster{{.node_count = 14, .rack_count = 14}};
+  const NodeId late_node = cluster.nodes.back().id;
+};
+
+TEST_F(ProvisionalNodesTest, LateNodeIsNoReasonForAFourth) {
+  const Placement placement = choose_placement(cluster).value();
+  EXPECT_TRUE(has_error(choose_placement(cluster, {&late_node, 1}), ErrorCode::kUnavailable));
+  const auto index =
+      static_cast<uint32_t>(std::ranges::find(placement, late_node) - placement.begin());
+  EXPECT_TRUE(has_error(cluster.client.execute([&] {
+    return cluster.io.nodes.choose_replacement(placement, index, proto::SPACE_CLASS_USER);
+  }),
+                        ErrorCode::kUnavailable));
+  record_failure(cluster, late_node);
+  EXPECT_EQ(count_provisional(choose_placement(cluster).value()), 3);
+}
+
+TEST_F(ProvisionalNodesTest, NodeThatIsDownIsAReasonForAFourth) {
+  cluster.get_node_info(late_node).set_is_up(false);
+  cluster.refresh_view();
+  EXPECT_EQ(count_provisional(choose_placement(cluster, {&late_node, 1}).value()), 4);
+}
+
 TEST(NodeSelectorTest, AvoidsTheRackOfASuspectWithinTheRackLimit) {
   for (const uint32_t rack_count : {4, 5}) {
     FakeCluster cluster({.node_count = 15, .rack_count = rack_count});

@@ -113,6 +113,38 @@ TEST_P(SpareHostsTest, ChunksSurviveTheRepairOfADeadNode) {
 
 INSTANTIATE_TEST_SUITE_P(Disks, SpareHostsTest, testing::Values(Substitution{true, 14, 4}));
 
+using NewWritesTest = InterimDisksTest;
+
+TEST_P(NewWritesTest, WriteSurvivesAlthoughTheJournalHadChosenThoseNodes) {
+  write_blocks("marker", 2048, 1);
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    spare_disks[index] = nodes[index]->monitored_disk->save_image();
+  }
+  write_blocks("marker", 1024, 256);  // The old copies lack this chunk, but no segment.
+  swap_disks();
+  simulator.run_for(10s);
+  write_blocks("a", 0, 1);
+  worker.crash();
+  return_disks();
+  expect_intact("a");
+}
+
+TEST_P(NewWritesTest, WritesSurviveAlthoughAnotherNodeWasLate) {
+  swap_disks();
+  simulator.run_for(10s);
+  write_scattered_blocks("a", 20);
+  write_blocks("a", 1024, 256);
+  nodes.back()->disk->set_latency(300ms, 300ms);
+  write_blocks("a", 2048, 256);
+  write_scattered_blocks("a", 5);
+  nodes.back()->disk->set_latency(1ms, 1ms);
+  worker.crash();
+  return_disks();
+  expect_intact("a");
+}
+
+INSTANTIATE_TEST_SUITE_P(Disks, NewWritesTest, testing::Values(Substitution{false, 14, 6}));
+
 using ManyReplacementsTest = InterimDisksTest;
 
 TEST_P(ManyReplacementsTest, AutomaticRebalanceRetainsNoSources) {

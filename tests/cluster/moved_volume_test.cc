@@ -149,6 +149,44 @@ TEST_F(SnapshotTreeTest, RemovalResumesAfterCancellationsAtAnyStep) {
   expect_all_contents();
 }
 
+class BusyMovedVolumeTest : public MovedVolumeTest {
+ protected:
+  static constexpr uint32_t kBlockCount = 128;
+
+  void SetUp() override {
+    MovedVolumeTest::SetUp();
+    write_blocks(0, kBlockCount, 'a');
+    run_for(10s);
+  }
+
+  void write_for(Duration duration) {
+    for (; duration > 0s; duration -= 100ms) {
+      write_blocks(0, 1, 'b');
+      run_for(100ms);
+    }
+  }
+
+  uint64_t get_used_bytes() { return execute(get_volume_info, kVolume).usage.used_bytes; }
+};
+
+TEST_F(BusyMovedVolumeTest, UsageIsMeasuredSoonAfterARemoval) {
+  execute(remove_shard, execute(get_volume_info, kVolume).shard);
+  write_for(10s);
+  ASSERT_EQ(execute(get_volume_info, kVolume).chain_depth, 0);
+  EXPECT_EQ(get_used_bytes(), kBlockCount * kBlockSize);
+}
+
+TEST_F(BusyMovedVolumeTest, UsageDoesNotFallAtTheEndOfAFlattening) {
+  move_to_other_shard();
+  write_for(10s);
+  execute(start_flattening, {kVolume});
+  for (int count = 0; count < 50; ++count) {
+    write_for(100ms);
+    ASSERT_GE(get_used_bytes(), kBlockCount * kBlockSize);
+  }
+  EXPECT_FALSE(execute(get_volume_info, kVolume).is_flattening);
+}
+
 TEST_F(MovedVolumeTest, WaitForAFlatteningFollowsTheVolume) {
   write_blocks(0, 64, 'a');
   create_snapshot("first");

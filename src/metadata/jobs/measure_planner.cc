@@ -23,6 +23,15 @@ constexpr Duration kShardPauseCredit = 2s;
 
 constexpr size_t kMaxMeasurementCount = 64;
 
+// The copy that a move has reserved cannot start before the first measurement. The end of a
+// flattening drops the figures of the former parent.
+bool lacks_figures(const MapState& map) {
+  if (map.measurements.empty()) {
+    return is_qualified_identifier(map.pin_owner.value) || map.first_sibling != MapId();
+  }
+  return !has_current_parent(map, map.measurements.begin()->second);
+}
+
 }  // namespace
 
 void MeasurePlanner::record_map_change(MapId id) {
@@ -67,10 +76,7 @@ std::optional<proto::MeasureJob> MeasurePlanner::claim_job() {
     const auto position = scopes_.find(id);
     const MeasurementScope scope =
         position == scopes_.end() ? MeasurementScope() : position->second;
-    // The copy that a move has reserved cannot start before the first measurement.
-    const bool is_urgent =
-        scope.counts_lost_blocks ||
-        (map->measurements.empty() && is_qualified_identifier(map->pin_owner.value));
+    const bool is_urgent = scope.counts_lost_blocks || lacks_figures(*map);
     if (map->version != pending.version && now < pending.deadline && !is_urgent) {
       enqueue_map(id, kIdleDelay, pending.deadline);
     } else if (auto job = make_measure_job(*map, kMaxMeasurementCount, scope);

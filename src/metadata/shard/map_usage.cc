@@ -43,6 +43,10 @@ const proto::Measurement* find_measurement(const MapState& map, uint64_t previou
 // oldest, it is an upper bound.
 uint64_t count_written_blocks(const MapState& map, const proto::Measurement& measured,
                               uint64_t previous_version) {
+  // A flattening may have copied the inherited blocks since.
+  if (previous_version == 0 && !map.parent) {
+    return measured.allocated_block_count();
+  }
   if (measured.previous_version() <= previous_version) {
     return measured.written_block_count();
   }
@@ -63,6 +67,12 @@ uint64_t count_written_blocks(const MapState& map, const proto::Measurement& mea
 
 }  // namespace
 
+bool has_current_parent(const MapState& map, const proto::Measurement& measured) {
+  return measured.has_parent() == map.parent.has_value() &&
+         (!measured.has_parent_reference() ||
+          from_proto(measured.parent_reference()) == map.parent);
+}
+
 std::vector<VersionUsage> list_version_usage(const MapState& map) {
   std::vector<VersionUsage> versions = list_held_versions(map);
   for (size_t index = 0; index < versions.size(); ++index) {
@@ -78,8 +88,7 @@ std::vector<VersionUsage> list_version_usage(const MapState& map) {
     const bool has_same_predecessors =
         measured.previous_version() == previous_version &&
         measured.second_previous_version() == get_older_version(versions, index, 2) &&
-        measured.has_parent() == map.parent.has_value() &&
-        (!measured.has_parent_reference() || from_proto(measured.parent_reference()) == map.parent);
+        has_current_parent(map, measured);
     usage.is_current = has_same_predecessors && measured.version() == usage.version.value &&
                        !measured.may_include_later_writes();
     usage.allocated_block_count = measured.allocated_block_count();

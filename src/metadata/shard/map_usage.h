@@ -60,4 +60,7 @@ proto::MeasureJob make_measure_job(const MapState& map, size_t max_measurement_c
 // Also removes the measurements that no version uses any more.
 void add_measurements(MapState& map, const proto::RecordUsageRequest& request);
 
+// Returns false if a flattening of `map` has ended since the measurement.
+bool has_current_parent(const MapState& map, const proto::Measurement& measured);
+
 }  // namespace caldera

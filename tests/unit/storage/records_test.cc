@@ -1,5 +1,6 @@
 #include "storage/records.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "protocol/geometry.h"
@@ -68,6 +69,21 @@ TEST(RecordsTest, SalvageCorrectsABitFlipInTheShardOrSessionOfAChunk) {
     EXPECT_NE(index.find_chunk(kId), nullptr) << offset;
     EXPECT_EQ(index.get_fragment_count(), 1);
   }
+}
+
+// A known issue: the seed of a repaired fragment is the checksum of another name.
+TEST(RecordsTest, SalvageCorrectsABitFlipInTheShardOfARepairedFragment) {
+  constexpr size_t kNameOffset = 8;
+  FragmentIndex index(wal::kPageSize);
+  ReplayState state{index};
+  const ObjectId chunk{kId.object.session + 1, kId.object.sequence + 6};
+  std::string record = encode_fragment(
+      ChunkFragment{{{0x3000, 0x2000}}, 4100, compute_fragment_seed(kId.shard, chunk, kId.index)});
+  record[kNameOffset + offsetof(FragmentId, shard) + 2] ^= 0x40;
+  salvage_fragment_records(state, to_bytes(record), /*is_damage_located=*/false);
+  ASSERT_EQ(index.get_fragment_count(), 1);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(index.find_chunk(kId), nullptr), "find_chunk");
 }
 
 TEST(RecordsTest, PackedExtentsKeepEveryPartOfTheirNames) {

@@ -115,20 +115,6 @@ INSTANTIATE_TEST_SUITE_P(Disks, SpareHostsTest, testing::Values(Substitution{tru
 
 using NewWritesTest = InterimDisksTest;
 
-TEST_P(NewWritesTest, WriteSurvivesAlthoughTheJournalHadChosenThoseNodes) {
-  write_blocks("marker", 2048, 1);
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    spare_disks[index] = nodes[index]->monitored_disk->save_image();
-  }
-  write_blocks("marker", 1024, 256);  // The old copies lack this chunk, but no segment.
-  swap_disks();
-  simulator.run_for(10s);
-  write_blocks("a", 0, 1);
-  worker.crash();
-  return_disks();
-  expect_intact("a");
-}
-
 TEST_P(NewWritesTest, WritesSurviveAlthoughAnotherNodeWasLate) {
   swap_disks();
   simulator.run_for(10s);

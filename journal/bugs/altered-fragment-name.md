@@ -10,6 +10,6 @@ shard 1 into shard 4194305, which nobody could ask. 5312838 names no unknown sha
 **Test.** `RecordsTest.SalvageCorrectsABitFlipInTheShardOrSessionOfAChunk`. The seeds cannot be replayed with the fix.
 
 **Open.** A repaired fragment has another name than its seed, so its space can still leak. Deleting what no shard knows would also delete the
-data of rolled-back metadata.
+data of rolled-back metadata. A checksum of the present name would change the record's format. `SalvageCorrectsABitFlipInTheShardOfARepairedFragment` shows it.
 
 Seed 5313963 (`ENOSPC`) shows no bug: both workers had been stopped for 20 s and the cluster group had no quorum, while writes went on into disks of 16 MiB.

@@ -21,7 +21,14 @@ These options were compared on paper:
 | Release the sources that were written after the restarts. | It would bound the retained data by the live data. But if only four disks are old copies, such a source can be the only one with 8 fragments. |
 | Move data only onto the disks that its source is on. | The source is then provably useless, so this is safe. But a chunk has many sources, and cleaning would have to group them by placement. Not built. |
 
+**No rule for sources can keep writes going.** A source from before the restarts is needed if the originals return, while any of its blocks lives. Cleaning moves nearly all of them, so the live data
+is stored twice, which exceeds any cluster that is over half full. The test's 11 hosts already release every later source, and fill up at 40%. A token that nodes log once a shard is down
+would be exact, but covers no power loss from which the shard does not return.
+
+**The error is fixed.** The space returns with the shard, so `ENOSPC` was a wrong answer. While over 3 running disks are provisional without a substitution, writes without space wait, as in an outage of
+storage nodes. A cluster that is really full then reports that only after the shard's return.
+
 **A second bug, found by reading, is fixed.** A disk that lacked fragments of one shard forgot that after their repair. If another shard first answered later,
 the cluster group confirmed the old copy, and the sources were released. The node now reports the finding in its first reconciled heartbeat.
 
-**Test.** `known_issues/test_restarts_during_shard_outage.py`, and `StorageNodeTest.DiskStaysAnOldCopyIfItsRepairPrecedesTheAnswerOfAnotherShard`.
+**Test.** `RestartsInShardOutageTest`, `known_issues/test_restarts_during_shard_outage.py`, and `StorageNodeTest.DiskStaysAnOldCopyIfItsRepairPrecedesTheAnswerOfAnotherShard`.

@@ -16,6 +16,7 @@
 
 namespace caldera {
 
+class SharedVerification;
 class VolumeWriter;
 
 // A write of whole blocks. Its VolumeWriter owns it, and submits it once under each lease.
@@ -41,11 +42,11 @@ struct BlockWrite : ListHook {
 
   // The current submission.
   std::shared_ptr<AttachmentLease> lease;
-  uint32_t entry_count = 0;                       // That it adds to the tail.
-  Version last_version;                           // The maximum until it is sent in a commit.
-  std::unique_ptr<Location> unverified_location;  // Set if that commit has ended late.
-  Duration store_duration{};                      // Of `unverified_location`.
-  std::vector<WriteRecord> records;               // That its commit has for `ids`.
+  uint32_t entry_count = 0;                          // That it adds to the tail.
+  Version last_version;                              // The maximum until it is sent in a commit.
+  std::unique_ptr<Location> unverified_location;     // Set if that commit has ended late.
+  std::shared_ptr<SharedVerification> verification;  // Of `unverified_location`.
+  std::vector<WriteRecord> records;                  // That its commit has for `ids`.
 
   VolumeWriter* writer = nullptr;
   std::list<BlockWrite>::iterator position;  // In the list of `writer`.

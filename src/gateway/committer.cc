@@ -9,6 +9,7 @@
 #include "chunk/fragment_verification.h"
 #include "gateway/commit_sender.h"
 #include "gateway/shard_session.h"
+#include "gateway/write_verification.h"
 
 namespace caldera {
 namespace {
@@ -162,11 +163,16 @@ void require_verification(WriteGroup& group) {
     return;
   }
   Location location = make_group_location(group);
+  const auto make_verification = [&](bool is_copy) {
+    return std::make_shared<SharedVerification>(location, group.store_duration, is_copy);
+  };
+  const auto original_verification = make_verification(/*is_copy=*/false);
+  const auto copy_verification = make_verification(/*is_copy=*/true);
   group.visit_entries([&](const MapEntry& entry, BlockWrite& write, uint32_t block_index) {
     if (block_index == 0) {
       location.entry = entry;
       location.entry.block_count = write.block_count;
-      write.store_duration = group.store_duration;
+      write.verification = write.is_copy ? copy_verification : original_verification;
       write.unverified_location = std::make_unique<Location>(location);
     }
   });

@@ -15,10 +15,6 @@ using Outcome = BlockWrite::Outcome;
 
 const Counter kRewrittenBlocks("rewritten_blocks");
 
-// A rewrite avoids a hung node. The longer timeout of its copies lets slow disks pass.
-constexpr Duration kVerificationTimeout = 1s;
-constexpr Duration kCopyVerificationTimeout = 30s;
-
 // kFenced promises that nothing was applied, so it is the result only if it is that of both parts.
 Status combine_parts(const Status& first, const Status& second) {
   if (has_error(first, ErrorCode::kFenced) != has_error(second, ErrorCode::kFenced)) {
@@ -163,9 +159,10 @@ Task<std::optional<Status>> VolumeWriter::resolve_or_submit(BlockWrite& write,
     }
   }
   const std::unique_ptr<Location> location = std::move(write.unverified_location);
+  const std::shared_ptr<SharedVerification> verification = std::move(write.verification);
   if (previous_outcome == Outcome::kApplied) {
     add_write_records(write);
-    co_return location ? co_await verify_or_rewrite(write, *location) : Status();
+    co_return location ? co_await verify_or_rewrite(write, *location, *verification) : Status();
   }
   if (is_duplicate(write)) {
     co_return co_await verify_duplicate(write);
@@ -234,7 +231,6 @@ Task<Status> VolumeWriter::verify_duplicate(BlockWrite& write) {
   if (write.data.empty()) {
     co_return Status();
   }
-  write.store_duration = {};
   for (const WriteId id : write.ids) {
     for (const MapEntry& entry : find_applied_entries(id, get_blocks(write))) {
       auto locations = co_await volume_.find_locations(entry.first_block, entry.get_end_block());
@@ -249,19 +245,19 @@ Task<Status> VolumeWriter::verify_duplicate(BlockWrite& write) {
       if (written != locations->end() && (written->data.empty() || failed_rewrite_count_ > 0)) {
         written->entry = entry;
         write.last_version = entry.version;
-        CO_RETURN_IF_ERROR(co_await verify_or_rewrite(write, *written));
+        SharedVerification verification(*written, /*store_duration=*/{}, write.is_copy);
+        CO_RETURN_IF_ERROR(co_await verify_or_rewrite(write, *written, verification));
       }
     }
   }
   co_return Status();
 }
 
-Task<Status> VolumeWriter::verify_or_rewrite(const BlockWrite& write, const Location& written) {
+Task<Status> VolumeWriter::verify_or_rewrite(const BlockWrite& write, const Location& written,
+                                             SharedVerification& verification) {
   const uint64_t failure_count = failed_rewrite_count_;
-  const Duration timeout =
-      write.is_copy ? kCopyVerificationTimeout : kVerificationTimeout + 2 * write.store_duration;
   if (written.data.empty() &&
-      co_await has_all_fragments(volume_.get_map_context().io.cluster, written, timeout)) {
+      co_await verification.verify_fragments(volume_.get_map_context().io.cluster)) {
     co_return Status();
   }
   Status status;
@@ -346,6 +342,7 @@ Future<Status> VolumeWriter::submit_copy(const BlockWrite& write, BlockInterval 
 void VolumeWriter::complete_write(BlockWrite& write, const Status& status) {
   CALDERA_ASSERT(!write.is_linked() && write.result.has_value() == write.operation.empty());
   write.data = {};
+  write.verification = nullptr;
   write.lease = nullptr;
   write.lock.reset();
   write.unverified_location = nullptr;

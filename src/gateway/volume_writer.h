@@ -91,7 +91,8 @@ class VolumeWriter {
   bool may_have_dropped_record(const BlockWrite& write) const;
   void add_write_records(const BlockWrite& write);
   Task<Status> verify_duplicate(BlockWrite& write);
-  Task<Status> verify_or_rewrite(const BlockWrite& write, const Location& written);
+  Task<Status> verify_or_rewrite(const BlockWrite& write, const Location& written,
+                                 SharedVerification& verification);
   Task<Status> rewrite_visible_blocks(const BlockWrite& write, const Location& written);
   Future<Status> submit_copy(const BlockWrite& write, BlockInterval blocks);
   void complete_write(BlockWrite& write, const Status& status);

@@ -7,6 +7,10 @@
 namespace caldera {
 namespace {
 
+// A rewrite avoids a hung node. The longer timeout of its copies lets slow disks pass.
+constexpr Duration kVerificationTimeout = 1s;
+constexpr Duration kCopyVerificationTimeout = 30s;
+
 Task<bool> is_fragment_readable(ClusterClient& cluster, const StripeRequest& request,
                                 uint32_t index, Duration timeout) {
   const ReadMessage message{
@@ -35,6 +39,19 @@ Task<bool> has_all_fragments(ClusterClient& cluster, const Location& written, Du
   }
   const std::vector<bool> results = co_await wait_for_all(std::move(reads));
   co_return std::ranges::count(results, false) == 0;
+}
+
+SharedVerification::SharedVerification(Location written, Duration store_duration, bool is_copy)
+    : written_(std::move(written)),
+      timeout_(is_copy ? kCopyVerificationTimeout : kVerificationTimeout + 2 * store_duration) {}
+
+Task<bool> SharedVerification::verify_fragments(ClusterClient& cluster) {
+  if (!result_) {
+    result_.emplace();
+    const bool is_intact = co_await has_all_fragments(cluster, written_, timeout_);
+    result_->set_value(is_intact);
+  }
+  co_return co_await result_->wait();
 }
 
 bool references_write(const Location& current, const Location& written) {

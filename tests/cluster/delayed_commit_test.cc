@@ -33,15 +33,24 @@ class DelayedCommitTest : public MetadataLossFixture, public testing::WithParamI
     return reply;
   }
 
+  std::vector<const Reply*> start_adjacent_writes() {
+    std::vector<const Reply*> replies;
+    for (uint64_t offset = 0; offset + GetParam() <= kMiB; offset += GetParam()) {
+      replies.push_back(&start_request(*client, nbd::Command::kWrite, offset, GetParam(), 'a'));
+    }
+    run_for(500ms);
+    return replies;
+  }
+
   void resume_commits() {
     run_for(2s);
     interceptor.reset();
   }
 
-  std::string read_after_gateway_restart() {
+  std::string read_after_gateway_restart(uint32_t length = GetParam()) {
     restart_nodes(NodeRole::kGateway);
     const Result<Buffer>& data =
-        wait_for_reply(start_request(connect(volume_uri), nbd::Command::kRead, 0, GetParam()));
+        wait_for_reply(start_request(connect(volume_uri), nbd::Command::kRead, 0, length));
     return data ? std::string(to_string_view(data->get_bytes())) : data.error().message;
   }
 
@@ -131,6 +140,26 @@ TEST_P(DelayedCommitTest, AnIntactWriteIsNotStoredAgain) {
   resume_commits();
   ASSERT_TRUE(wait_for_reply(reply));
   EXPECT_EQ(read_counters()["rewritten_blocks"], block_count);
+}
+
+TEST_P(DelayedCommitTest, WritesThatWereStoredTogetherShareOneVerification) {
+  const std::vector<const Reply*> replies = start_adjacent_writes();
+  resume_commits();
+  for (const Reply* const reply : replies) {
+    ASSERT_TRUE(wait_for_reply(*reply));
+  }
+  EXPECT_EQ(get_counter("rpc.read.ok"), get_counter("rpc.append.ok") + get_counter("rpc.put.ok"));
+}
+
+TEST_P(DelayedCommitTest, EachWriteOfAFailedVerificationIsStoredAgain) {
+  const std::vector<const Reply*> replies = start_adjacent_writes();
+  restart_nodes(NodeRole::kStorage, old_images);
+  resume_commits();
+  for (const Reply* const reply : replies) {
+    ASSERT_TRUE(wait_for_reply(*reply));
+  }
+  const uint32_t length = replies.size() * GetParam();
+  EXPECT_TRUE(read_after_gateway_restart(length) == std::string(length, 'a'));
 }
 
 TEST_P(DelayedCommitTest, ACommitThatNamesReplacedDisksDestroysNoBlock) {

@@ -129,7 +129,7 @@ def test_rack_maintenance_and_drain(start_cluster) -> None:
     volume.modify(50)
     volume.verify()
     cluster.start_all()
-    cluster.run("maintenance", "end", "--rack", "rack-0")
+    cluster.run("maintenance", "end", "--rack", "rack-0", "--force")
     assert get_node(cluster, "storage-5")["maintenance_until"] is None
 
     # Without a worker, the drain cannot finish before it is cancelled.

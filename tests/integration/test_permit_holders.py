@@ -57,15 +57,19 @@ def test_host_that_joins_a_rack_has_its_permit(cluster):
     assert not list_reserved_nodes(cluster)
 
 
-def test_killed_restart_can_be_resumed(cluster, scratch_directory):
+def kill_restart(cluster, scratch_directory):
     marker_path = scratch_directory / "started"
     with start_command(cluster, *RESTART, "--from", "rack-3", "--exec",
                        f"touch {shlex.quote(str(marker_path))}; sleep 5",
                        stdin=subprocess.DEVNULL, start_new_session=True) as restart:
         wait_until(marker_path.exists, "the restart has the permit of rack-3")
         os.killpg(restart.pid, signal.SIGKILL)
+        restart.stderr.read()  # Its end shows that the commands have exited too.
 
-    result = cluster.run(*RESTART, "--from", "rack-3", "--exec", "true", "--timeout", 10,
-                         expected_status=None)
 
-    assert result.returncode == 0, result.stderr
+def test_killed_restart_can_be_resumed(cluster, scratch_directory):
+    kill_restart(cluster, scratch_directory)
+
+    cluster.run(*RESTART, "--from", "rack-3", "--exec", "true")
+
+    assert not list_reserved_nodes(cluster)

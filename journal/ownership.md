@@ -63,6 +63,18 @@ written since its last contact, which is true in both. Waiting for a handover in
 which `test_destination_writes_once_the_source_has_closed` requires to work. If both of its processes are dead, it does not even receive the write until QEMU resends it.
 Registering the guest at its open does not help either: it is open in both histories.
 
+A second attempt accepted such hangs, to see whether they would buy safety behind relays. `tests/model/ownership_first_write.pml` checks each rule for both properties:
+
+| The first write needs a handover | A later write is replaced | A valid migration hangs |
+|---|---|---|
+| Never, as in the product | Yes | No |
+| If it was pending while its relay had no connection | Yes | Yes, after one lost connection |
+| Unless the relay confirmed that it had no write before the source's last write was acknowledged, which costs each write a round trip during a migration | Yes | Yes, after one lost connection |
+| Always | No | Yes, each one |
+
+Both middle rules fail if the write is still in QEMU, which is paused or has 16 requests in flight, while the source writes. The relay and the gateway then
+receive exactly the inputs of a migration without a fault. So only the last rule is safe, and it would stop every libvirt migration until an operator acts.
+
 **A direct client's resend with `--shared`.** It has the bytes of a new write of the same data, on a new connection. Dropping it would lose that write.
 
 **A direct waiter that was killed** looks like one whose connection was reset, and which resends its write later. If its close ended the wait,

@@ -1,4 +1,4 @@
-# `guest resize` omits a disk below a filter node
+# `guest resize` omitted a disk below a filter node
 
 Found by a model testing the clients.
 
@@ -6,6 +6,6 @@ Found by a model testing the clients.
 
 **Cause.** `find_node_pair` examines only the top two nodes of a device.
 
-**Open.** No fix was attempted. It would follow `parent` down to the raw node above the relay's NBD node.
+**Fix.** It follows `parent` through those two filters, and calls `block_resize` for the top node, which updates them and notifies the guest.
 
-**Test.** `test_disk_below_a_filter_grows` is expected to fail.
+**Test.** `test_disk_below_filters_grows`.

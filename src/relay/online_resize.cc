@@ -64,6 +64,7 @@ Json copy_node_options(const Json& node) {
 // A raw node over an NBD node of a relay.
 struct NodePair {
   const QemuMonitor& run_command;
+  const Json& device_node;  // `raw_node`, or a filter above it.
   const Json& raw_node;
   const Json& nbd_node;
   nbd::Uri uri;
@@ -112,9 +113,9 @@ struct NodePair {
     ASSIGN_OR_RETURN(const Nodes nodes, query_nodes(run_command));
     GuestDisk disk{raw_node.at("node-name"), get_node_size(raw_node),
                    get_node_size(nodes.at(name))};
-    // The size is already right. This notifies the guest.
-    RETURN_IF_ERROR(
-        run_command("block_resize", {{"node-name", disk.node_name}, {"size", disk.size_bytes}}));
+    // The size of the raw node is already right. This notifies the filters and the guest.
+    RETURN_IF_ERROR(run_command(
+        "block_resize", {{"node-name", device_node.at("node-name")}, {"size", disk.size_bytes}}));
     return disk;
   }
 };
@@ -122,11 +123,19 @@ struct NodePair {
 // `device` is a result of query-blockstats, whose "parent" is the node below.
 std::optional<NodePair> find_node_pair(const QemuMonitor& run_command, const Nodes& nodes,
                                        const Json& device) {
-  if (!device.contains("parent")) {
+  static const std::set<std::string> kFilterDrivers{"copy-on-read", "throttle"};
+  const auto get_node = [&](const Json& entry) -> const Json& {
+    return nodes.at(entry.at("node-name"));
+  };
+  const Json* entry = &device;
+  while (entry->contains("parent") && kFilterDrivers.contains(get_node(*entry).at("drv"))) {
+    entry = &entry->at("parent");
+  }
+  if (!entry->contains("parent")) {
     return std::nullopt;
   }
-  const Json& upper = nodes.at(device.at("node-name"));
-  const Json& lower = nodes.at(device.at("parent").at("node-name"));
+  const Json& upper = get_node(*entry);
+  const Json& lower = get_node(entry->at("parent"));
   // QEMU omits the slash before an empty export name.
   std::string uri_text = lower.at("file");
   boost::replace_first(uri_text, "://?", ":///?");
@@ -136,7 +145,7 @@ std::optional<NodePair> find_node_pair(const QemuMonitor& run_command, const Nod
           Relay{std::filesystem::path(uri->address.host).stem()}.get_socket_path()) {
     return std::nullopt;
   }
-  return NodePair{run_command, upper, lower, *uri};
+  return NodePair{run_command, get_node(device), upper, lower, *uri};
 }
 
 }  // namespace

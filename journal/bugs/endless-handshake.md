@@ -9,6 +9,7 @@ Found by a model testing the clients.
 **Fix.** The wait for an export ends after 5 minutes, or when the client has left. The latter applies only after a second, so that a client may
 send all its requests and shut down its output. A volume's first open ends with the last handshake that waits for it.
 
-**Cost.** A direct client that connects during an outage of over 5 minutes must connect again.
+**A regression.** A direct client that connected during a metadata outage of over 5 minutes had to connect again. The empty shard's answer looks like any
+other reason to retry, so the gateway now sends the shard a query each minute, and the timeout advances only once that is answered.
 
-**Tests.** `test_handshake_for_an_empty_shard_ends_with_its_client`, `HandshakeTest.OpensOfAnEmptyShardEnd`.
+**Tests.** `test_handshake_for_an_empty_shard_ends_with_its_client`, `HandshakeTest.OpensOfAnEmptyShardEnd`, `HandshakeTest.OutlastsAMetadataOutage`.

@@ -6,6 +6,7 @@
 #include "nbd/refusal.h"
 #include "protocol/client_tag.h"
 #include "protocol/gateway_group.h"
+#include "protocol/holder_methods.h"
 #include "protocol/volume_serial.h"
 #include "runtime/tls_revocations.h"
 
@@ -18,12 +19,41 @@ constexpr size_t kMaxOpenVolumeCount = 65536;
 constexpr Duration kHeartbeatInterval = 1s;
 constexpr Duration kStopTimeout = 1s;
 constexpr Duration kAbandonedOpenPollInterval = 1s;
+constexpr Duration kOpenTimeout = 5min;
+constexpr Duration kOpenProbeInterval = 1min;
 constexpr Duration kIsolationCheckInterval = 1s;
 constexpr Duration kMinStalledRequestAge = 3s;
 
 bool has_stalled_request(const nbd::DiskState& disk) {
   return std::max(disk.reads.get_oldest_operation_age(get_time()),
                   disk.writes.get_oldest_operation_age(get_time())) >= kMinStalledRequestAge;
+}
+
+// The timeout does not advance while the volume's shard is down.
+Task<> wait_for_open_timeout(ClusterClient& cluster, const Volume& volume) {
+  co_await sleep_for(kOpenProbeInterval);
+  for (auto elapsed = kOpenProbeInterval; elapsed < kOpenTimeout; elapsed += kOpenProbeInterval) {
+    std::ignore = co_await cluster.call_shard(volume.get_shard(), methods::kCheckHolder,
+                                              proto::HolderRequest());
+    co_await sleep_for(kOpenProbeInterval);
+  }
+}
+
+// A shard that has never had a volume makes the open wait, even for a client without a secret.
+Task<Result<proto::OpenAttachmentResponse>> refresh_until_timeout(ClusterClient& cluster,
+                                                                  Volume& volume, ExportName name) {
+  std::optional<Result<proto::OpenAttachmentResponse>> description;
+  TaskScope tasks;
+  tasks.spawn(store_result(volume.refresh_description(std::move(name)), description));
+  if (!description) {
+    tasks.spawn(wait_for_open_timeout(cluster, volume));
+    co_await tasks.wait_for_next();
+  }
+  if (!description) {
+    co_return make_error(ErrorCode::kTimeout, "the export did not open within {} s",
+                         kOpenTimeout / 1s);
+  }
+  co_return *std::move(description);
 }
 
 Task<OpenedDevice> take_or_open_device(std::optional<OpenedDevice>& device,
@@ -174,7 +204,7 @@ Task<Result<std::unique_ptr<nbd::BlockDevice>>> Gateway::open_device(std::string
                          kMaxOpenVolumeCount);
   }
   CO_ASSIGN_OR_RETURN(const auto description,
-                      co_await open_volume->volume.refresh_description(name));
+                      co_await refresh_until_timeout(cluster_, open_volume->volume, name));
   const ClientKey client_key{description.client_key(), ClientId(description.first_tagged_client())};
   CO_ASSIGN_OR_RETURN(const ClientId client, client_key.verify_tag(name.client));
   CO_RETURN_IF_ERROR(open_volume->volume.check_not_revoked(client));

@@ -132,8 +132,7 @@ Task<std::optional<OpenedDevice>> forward_to_holder(Network& network, ClusterCli
   std::optional<std::string> previous_holder;
   Instant deadline;
   size_t failure_count = 0;
-  while (auto device = co_await nbd::run_until_hangup(open_device(handshake.export_name), client,
-                                                      get_time() + nbd::kExportOpenTimeout)) {
+  while (auto device = co_await nbd::run_until_hangup(open_device(handshake.export_name), client)) {
     if (!has_error(*device, ErrorCode::kConflict)) {
       co_return device;
     }
@@ -162,7 +161,7 @@ Task<std::optional<OpenedDevice>> forward_to_holder(Network& network, ClusterCli
       const auto replacement = co_await nbd::run_until_hangup(
           send_holder_request(cluster, options, methods::kReplaceHolder, handshake.export_name,
                               holder),
-          client, get_time() + nbd::kExportOpenTimeout);
+          client);
       if (!replacement || !*replacement) {
         log_warning("NBD connection not forwarded", {{"peer", client.get_peer_name()},
                                                      {"holder", holder},

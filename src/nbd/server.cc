@@ -64,14 +64,10 @@ Task<Result<Handshake>> begin_tls_handshake(std::unique_ptr<Stream>& stream,
 Task<Result<NegotiatedExport>> finish_handshake(Stream& stream, Handshake handshake,
                                                 DeviceOpener open_device, Duration timeout) {
   handshake.peer_name = stream.get_peer_name();
-  const Instant open_deadline = get_time() + kExportOpenTimeout;
   while (true) {
-    auto opened =
-        co_await run_until_hangup(open_export(handshake, open_device), stream, open_deadline);
+    auto opened = co_await run_until_hangup(open_export(handshake, open_device), stream);
     if (!opened) {
-      co_return make_error(ErrorCode::kUnavailable,
-                           "the NBD client left, or its export did not open within {} s",
-                           kExportOpenTimeout / 1s);
+      co_return make_error(ErrorCode::kUnavailable, "the NBD client left while its export opened");
     }
     Result<std::unique_ptr<BlockDevice>>& device = *opened;
     if (device) {
@@ -88,8 +84,8 @@ Task<Result<NegotiatedExport>> finish_handshake(Stream& stream, Handshake handsh
       }
       device->reset();
     } else if (handshake.pending_option == Option::kExportName ||
-               has_error(device, ErrorCode::kConflict)) {
-      // The first has no error reply. After the second, the client must connect again.
+               has_error(device, ErrorCode::kConflict) || has_error(device, ErrorCode::kTimeout)) {
+      // The first has no error reply. After the others, the client must connect again.
       co_return std::unexpected(device.error());
     } else {
       reject_export(stream, handshake, device.error());

@@ -20,9 +20,6 @@ namespace caldera::nbd {
 
 inline constexpr Duration kDefaultHandshakeTimeout = 10s;
 
-// The total time for which a connection may wait for its DeviceOpener.
-inline constexpr Duration kExportOpenTimeout = 5min;
-
 // How long the server waits, after its last reply, for the client to close the connection.
 inline constexpr Duration kCloseTimeout = 5s;
 
@@ -31,6 +28,7 @@ inline constexpr Duration kHangupCheckInterval = 200ms;
 // Opens the export `export_name`. It may be cancelled, and the message of its error is sent to
 // the client. It is called for each INFO, GO and EXPORT_NAME option, so a connection may call it
 // several times, and with other names than the first. A device is destroyed before the next call.
+// The server sets no timeout for it, and closes the connection after kTimeout or kConflict.
 using DeviceOpener =
     std::function<Task<Result<std::unique_ptr<BlockDevice>>>(std::string export_name)>;
 
@@ -62,7 +60,8 @@ Task<> wait_for_hangup(Stream& client);
 
 // Returns the result of `task`. Cancels it, and returns nullopt, at `deadline` or after a hangup.
 template <typename T>
-Task<std::optional<T>> run_until_hangup(Task<T> task, Stream& client, Instant deadline) {
+Task<std::optional<T>> run_until_hangup(Task<T> task, Stream& client,
+                                        Instant deadline = Instant::max()) {
   std::optional<T> result;
   TaskScope tasks;
   tasks.spawn(store_result(std::move(task), result));

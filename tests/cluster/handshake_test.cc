@@ -36,6 +36,21 @@ TEST_F(HandshakeTest, OpensOfAnEmptyShardEnd) {
   EXPECT_LT(measure_sent_bytes(1min), 2 * idle_bytes);
 }
 
+TEST_F(HandshakeTest, OutlastsAMetadataOutage) {
+  start_cluster({.metadata_node_count = 1});
+  Process& client = cluster->get_client();
+  Process& metadata_node = get_process(NodeRole::kMetadata);
+  auto& result = client.create<std::optional<Result<std::unique_ptr<nbd::Client>>>>();
+  metadata_node.crash();
+  client.spawn(
+      store_result(nbd::Client::connect(client.get_runtime().network, volume_uri), result));
+  run_for(6min);
+  metadata_node.restart();
+  run_for(30s);
+
+  EXPECT_TRUE(result.value());
+}
+
 TEST_F(HandshakeTest, OneConnectionMayInspectSeveralBusyExports) {
   start_cluster({.gateway_threads = {.count = 2, .max_post_delay = 20ms}});
   ASSERT_TRUE(run(management::create_volumes(cluster->make_context(), {"second", "third"}, kMiB)));

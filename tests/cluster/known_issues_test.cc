@@ -23,26 +23,6 @@ TEST_F(KnownIssueTest, ReadContinuesBehindAnyStalledWrite) {
       EXPECT_TRUE(is_answered(*clients.back(), nbd::Command::kRead, 0, kBlockSize)), "is_answered");
 }
 
-TEST_F(KnownIssueTest, HandshakeOutlastsAMetadataOutage) {
-  start_cluster({.metadata_node_count = 1});
-  const auto connect_during_outage = [&](Duration duration) {
-    Process& client = cluster->get_client();
-    auto& result = client.create<std::optional<Result<std::unique_ptr<nbd::Client>>>>();
-    get_process(NodeRole::kMetadata).crash();
-    client.spawn(
-        store_result(nbd::Client::connect(client.get_runtime().network, volume_uri), result));
-    run_for(duration);
-    get_process(NodeRole::kMetadata).restart();
-    run_for(30s);
-    return result.value().has_value();
-  };
-  ASSERT_TRUE(connect_during_outage(4min));
-  ASSERT_TRUE(run(management::create_volumes(cluster->make_context(), {"unopened"}, kMiB)));
-  volume_uri = attach_volume("unopened");
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(connect_during_outage(6min)), "connect_during_outage");
-}
-
 using GrownClusterKnownIssueTest = management::GrownClusterFixture;
 
 TEST_F(GrownClusterKnownIssueTest, RestartedShardServesWithoutTheClusterGroup) {

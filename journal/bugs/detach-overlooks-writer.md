@@ -20,6 +20,7 @@ No format changes.
 |---|---|---|
 | The guest has been idle since a gateway restart or a move. | Its relay reconnected only at the next request. | It reconnects at once. The guard waits until the gateway has run for 2 s. |
 | The guest has not written since its migration. | Only the writing client counted. | A relay's guest that is not displaced counts, once any client has written. Its version query identifies it. |
+| The same without a relay | Its connection looks like a reader's. | A writable connection counts if it was open while another instance owned or wrote the volume. Only the gateway's memory has that. |
 | `relay remove` after a SIGKILL of the relay | Only open connections counted. | The relay's file records which processes were connected. One that still runs needs `--force`. |
 | A reader of a shared volume or of a snapshot needed `--force`. | Such an attachment has only client 0, which counted as the writer. | That rule applies only to exclusive attachments. |
 

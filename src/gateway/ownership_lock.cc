@@ -40,7 +40,9 @@ Task<Status> OwnershipLock::add_connection(Connection& connection) {
   if (connection.peer == Peer::kDirect) {
     CO_RETURN_IF_ERROR(
         co_await record_owner_connection(connection.instance, /*is_inherited=*/false));
-    connection.follows_hangup = volume_.get_ownership().min_takeover_client.has_value();
+    const Ownership& ownership = volume_.get_ownership();
+    connection.follows_hangup = ownership.min_takeover_client.has_value();
+    connection.has_met_other_owner = ownership.owner && ownership.owner != connection.instance;
   }
   co_return Status();
 }
@@ -122,14 +124,20 @@ Task<Status> OwnershipLock::register_connection(Connection& connection) {
 bool OwnershipLock::must_register(const Connection& connection) const {
   return connection.is_registered && !connection.write_error && !connection.instance.is_direct() &&
          is_exclusive() && volume_.get_description().has_guest_registry() &&
-         may_write(connection.instance) && !volume_.get_ownership().has_record(connection.instance);
+         may_write(connection.instance) &&
+         volume_.get_ownership().lacks_registration(connection.instance);
 }
 
+// A relay numbers its guests in the order of their opens, but reconnects them in any order.
 void OwnershipLock::register_guests(Ownership& ownership) const {
+  std::set<ClientInstance> guests;
   for (const Connection& connection : connections_) {
     if (must_register(connection)) {
-      ownership.register_guest(connection.instance);
+      guests.insert(connection.instance);
     }
+  }
+  for (const ClientInstance guest : guests) {
+    ownership.register_guest(guest);
   }
 }
 
@@ -228,7 +236,8 @@ std::optional<Verdict> OwnershipLock::record_write(Ownership& ownership, Connect
       next.record_write(writer, is_rival_connected(ownership, writer), has_data);
   if (verdict == Verdict::kAccepted) {
     next.is_owner_inherited = is_inherited_guest(connection);
-    next.owner_host = volume_.get_description().has_guest_registry() ? connection.host : "";
+    connection.has_unstored_host = !volume_.get_description().has_guest_registry();
+    next.owner_host = connection.has_unstored_host ? "" : connection.host;
   }
   if (connection.live_write_count == write_count_) {
     replace_older_connections(connection);
@@ -318,13 +327,17 @@ Status OwnershipLock::admit_write(Connection& connection) {
   return {};
 }
 
-Task<Status> OwnershipLock::release_instance(ClientInstance instance) {
+Task<Status> OwnershipLock::release_instance(ClientInstance instance, bool is_registered) {
   if (!is_exclusive()) {
     co_return Status();
   }
   end_instance_writes(instance, "the instance has been released");
   volume_.notify_ownership_waiters();
-  const Future<Status> result = start_transition([instance](Ownership& state) {
+  const Future<Status> result = start_transition([this, instance, is_registered](Ownership& state) {
+    if (is_registered && !instance.is_direct() && volume_.get_description().has_guest_registry() &&
+        !state.has_record(instance)) {
+      return;  // A later handover may have designated its client.
+    }
     const ClientInstance inherited_guest{instance.client, Ownership::kInheritedGuestId};
     const bool is_inherited = instance.is_direct() && state.fenced.contains(inherited_guest);
     state.release_instance(is_inherited ? inherited_guest : instance);
@@ -336,6 +349,15 @@ void OwnershipLock::store_upgraded_ownership() {
   if (volume_.must_store_ownership() ||
       std::ranges::any_of(connections_, std::bind_front(&OwnershipLock::must_register, this))) {
     start_transition([this](Ownership& state) { register_guests(state); });
+  }
+  const auto writer = std::ranges::find(connections_, writer_serial_, &Connection::serial);
+  if (volume_.get_description().has_guest_registry() && writer != connections_.end() &&
+      std::exchange(writer->has_unstored_host, false) && !writer->host.empty()) {
+    start_transition([instance = writer->instance, host = writer->host](Ownership& state) {
+      if (state.owner == instance && state.owner_host.empty()) {
+        state.owner_host = host;
+      }
+    });
   }
 }
 
@@ -357,20 +379,27 @@ bool OwnershipLock::has_connected_writer() const {
     if (!is_exclusive()) {
       return connection.has_written || !volume_.is_first_holder();
     }
-    // A relay's guest may have been migrated, and not have written since.
+    // A guest may have been migrated, and not have written since. Without a relay, it has then
+    // been connected together with the source.
+    const bool may_be_destination =
+        connection.peer == Peer::kDirect &&
+        (connection.has_met_other_owner || connection.live_write_count != write_count_);
     return connection.peer == Peer::kRelay ||
-           (!connection.write_error && volume_.get_ownership().owner == connection.instance);
+           (!connection.write_error &&
+            (may_be_destination || volume_.get_ownership().owner == connection.instance));
   });
 }
 
 bool OwnershipLock::has_multiple_guests() const {
   std::set<ClientInstance> guests;
+  bool has_relay = false;
   for (const Connection& connection : connections_) {
-    if (connection.peer == Peer::kRelay && may_write(connection.instance)) {
+    if (connection.peer != Peer::kUnidentifiedRelay && may_write(connection.instance)) {
       guests.insert(connection.instance);
+      has_relay |= connection.peer == Peer::kRelay;
     }
   }
-  return is_exclusive() && guests.size() > 1;
+  return is_exclusive() && has_relay && guests.size() > 1;
 }
 
 Future<Status> OwnershipLock::start_transition(Volume::OwnershipTransition transition) {

@@ -32,8 +32,10 @@ class OwnershipLock {
 
     ClientInstance instance;
     Peer peer = Peer::kDirect;
-    std::string host;             // Of a direct client, unless a proxy may have hidden it.
-    bool follows_hangup = false;  // The owner was disconnected when it was opened.
+    std::string host;                  // Of a direct client, unless a proxy may have hidden it.
+    bool has_unstored_host = false;    // It has acquired the lock before format version 5.
+    bool has_met_other_owner = false;  // Another instance was the owner when it was opened.
+    bool follows_hangup = false;       // The owner was disconnected when it was opened.
     // The volume's write count when its write began to wait for another host of its client.
     std::optional<uint64_t> waiting_write_count;
     uint64_t serial = 0;  // Higher for a newer connection.
@@ -84,8 +86,9 @@ class OwnershipLock {
   // it on a new connection, which shows that it is alive.
   Status admit_write(Connection& connection);
 
-  // Ends the writes of the connections of `instance`, and returns once the release is durable.
-  Task<Status> release_instance(ClientInstance instance);
+  // Ends the writes of the connections of `instance`, and returns once the release is durable. If
+  // `is_registered`, the lack of a record shows that it has already been released.
+  Task<Status> release_instance(ClientInstance instance, bool is_registered);
 
   // Starts to store what an earlier format version could not, if the shard now accepts it.
   void store_upgraded_ownership();
@@ -94,10 +97,11 @@ class OwnershipLock {
   // replaced. Those in progress precede all later ones, also if that connection has closed.
   void replace_connection(uint64_t id);
 
-  // Whether an open connection belongs to the owner, or to a relay's guest that is not fenced.
+  // Whether an open connection belongs to the owner, or to a guest that may succeed it.
   bool has_connected_writer() const;
 
-  // Whether relays have connections of several instances that may write an exclusive attachment.
+  // Whether a relay's guest and another instance that may write an exclusive attachment have
+  // connections.
   bool has_multiple_guests() const;
 
   // Increases whenever the writing connection changes, or one is replaced.

@@ -22,6 +22,12 @@ Task<Status> require_reconnection() {
   co_return make_error(ErrorCode::kUnavailable, "the write may have been delayed");
 }
 
+// A listener on an IPv6 address reports an IPv4 peer as ::ffff:A.B.C.D.
+std::string remove_ipv4_mapping(const std::string& host) {
+  constexpr std::string_view kPrefix = "::ffff:";
+  return host.starts_with(kPrefix) && host.contains('.') ? host.substr(kPrefix.size()) : host;
+}
+
 }  // namespace
 
 VolumeDevice::VolumeDevice(std::shared_ptr<OpenVolume> open_volume, ClientId client,
@@ -94,7 +100,7 @@ Task<Status> VolumeDevice::begin_transmission(const nbd::Handshake& handshake) {
       is_relay ? OwnershipLock::Peer::kUnidentifiedRelay : OwnershipLock::Peer::kDirect;
   if (const auto address = parse_address(handshake.peer_name);
       address && address->port != 0 && !is_relay && !may_have_proxy_) {
-    connection_->host = address->host;
+    connection_->host = remove_ipv4_mapping(address->host);
   }
   CO_RETURN_IF_ERROR(co_await open_volume_->lock.add_connection(*connection_));
   publish_writer_presence();
@@ -119,12 +125,12 @@ Task<Status> VolumeDevice::identify_instance(uint64_t instance_id) {
   co_return status;
 }
 
-Task<Status> VolumeDevice::release_ownership(uint64_t instance_id) {
+Task<Status> VolumeDevice::release_ownership(uint64_t instance_id, bool is_registered) {
   if (connection_->peer != OwnershipLock::Peer::kRelay) {
     std::ignore = co_await identify_instance(instance_id);  // Its close then changes nothing.
   }
   co_return co_await open_volume_->lock.release_instance(
-      {connection_->instance.client, instance_id});
+      {connection_->instance.client, instance_id}, is_registered);
 }
 
 Task<Status> VolumeDevice::acquire_ownership(bool has_data, nbd::LivenessCheck check_liveness) {

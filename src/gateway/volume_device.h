@@ -56,7 +56,7 @@ class VolumeDevice final : public nbd::BlockDevice {
     return open_volume_->lock.register_connection(*connection_);
   }
   bool begin_probe() override { return open_volume_->lock.begin_probe(*connection_); }
-  Task<Status> release_ownership(uint64_t instance_id) override;
+  Task<Status> release_ownership(uint64_t instance_id, bool is_registered) override;
   bool must_acquire_ownership() const override {
     return !open_volume_->lock.is_uncontended_writer(*connection_);
   }

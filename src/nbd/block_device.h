@@ -68,7 +68,8 @@ class BlockDevice {
   }
 
   // Declares that an instance of this connection's client has ended. A success is durable.
-  virtual Task<Status> release_ownership(uint64_t /*instance_id*/) {
+  // `is_registered`: its relay calls register_instance() for each guest.
+  virtual Task<Status> release_ownership(uint64_t /*instance_id*/, bool /*is_registered*/) {
     co_return make_error(ErrorCode::kUnsupported, "the device has no owner");
   }
 

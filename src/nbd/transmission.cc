@@ -49,7 +49,7 @@ Status check_framing(const RequestHeader& header) {
 
 bool is_instance_request(Command command) {
   return command == Command::kIdentifyInstance || command == Command::kRegisterInstance ||
-         command == Command::kReleaseOwnership;
+         command == Command::kReleaseOwnership || command == Command::kUnregisterInstance;
 }
 
 Task<Status> execute_instance_request(BlockDevice& device, const RequestHeader& header) {
@@ -59,7 +59,8 @@ Task<Status> execute_instance_request(BlockDevice& device, const RequestHeader& 
     case Command::kRegisterInstance:
       return device.register_instance();
     default:
-      return device.release_ownership(header.offset);
+      return device.release_ownership(header.offset,
+                                      header.get_command() == Command::kUnregisterInstance);
   }
 }
 

@@ -153,6 +153,8 @@ enum class Command : uint16_t {
   kReleaseOwnership = 0x4349,
   kAcquireOwnership = 0x434a,
   kRegisterInstance = 0x434b,
+  // Like kReleaseOwnership, for a relay that registers its guests.
+  kUnregisterInstance = 0x434c,
   // An extension for BlockDevice::refresh_size(). The simple reply's payload is a BigUint64.
   kRefreshSize = 0x434f,
 };

@@ -42,13 +42,14 @@ Ownership::Verdict Ownership::record_write(ClientInstance writer, bool is_rival_
     return Verdict::kRefused;
   }
   if (is_contested || (owner && owner != writer)) {
-    if (std::ranges::count(waiters, writer) == 0) {
+    const bool has_waited = std::ranges::count(waiters, writer) != 0;
+    if (!has_waited) {
       if (!has_record(writer) && is_full()) {
         return Verdict::kRefused;
       }
       waiters.push_back(writer);
     }
-    if (is_rival_connected || !may_take_over(writer)) {
+    if (is_rival_connected || !may_take_over(writer, has_waited)) {
       return Verdict::kWaiting;
     }
     fence_owner();
@@ -65,9 +66,13 @@ Ownership::Verdict Ownership::record_write(ClientInstance writer, bool is_rival_
 
 void Ownership::register_guest(ClientInstance guest) {
   CALDERA_ASSERT(is_guest(guest));
-  if (!has_record(guest) && !is_full()) {
+  if (lacks_registration(guest) && (has_record(guest) || !is_full())) {
     registered_guests.push_back(guest);
   }
+}
+
+bool Ownership::lacks_registration(ClientInstance guest) const {
+  return !fenced.contains(guest) && std::ranges::count(registered_guests, guest) == 0;
 }
 
 bool Ownership::has_record(ClientInstance instance) const {
@@ -195,11 +200,13 @@ bool Ownership::is_idle_predecessor(ClientInstance guest) const {
          std::ranges::find(registered_guests, guest) < owner_entry;
 }
 
-bool Ownership::may_take_over(ClientInstance writer) const {
+bool Ownership::may_take_over(ClientInstance writer, bool has_waited) const {
   if (is_contested) {
     return is_guest(writer) && std::ranges::count_if(list_candidates(), is_guest) == 1;
   }
-  return (owner == ClientInstance{writer.client} && !is_owner_inherited) ||
+  // The URI of a disconnected owner stays usable, but not for a guest that ran beside that owner.
+  const bool may_reuse_uri = is_owner_designated || (min_takeover_client && !has_waited);
+  return (owner == ClientInstance{writer.client} && !is_owner_inherited && may_reuse_uri) ||
          (min_takeover_client && writer.client >= *min_takeover_client);
 }
 
@@ -242,7 +249,7 @@ proto::Ownership to_proto(const Ownership& ownership) {
     encode_instance(instance, *message.add_fenced());
   }
   for (const ClientInstance instance : ownership.registered_guests) {
-    encode_instance(instance, *message.add_idle_guests());
+    encode_instance(instance, *message.add_registered_guests());
   }
   message.set_is_contested(ownership.is_contested);
   message.set_owner_host(ownership.owner_host);
@@ -267,7 +274,7 @@ Ownership from_proto(const proto::Ownership& message) {
   for (const proto::Ownership::Instance& instance : message.fenced()) {
     ownership.fenced.insert(decode_instance(instance));
   }
-  for (const proto::Ownership::Instance& instance : message.idle_guests()) {
+  for (const proto::Ownership::Instance& instance : message.registered_guests()) {
     ownership.registered_guests.push_back(decode_instance(instance));
   }
   return ownership;

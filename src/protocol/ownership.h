@@ -40,8 +40,10 @@ struct Ownership {
   // over if `is_rival_connected`: the owner, or a direct waiter of a contested lock.
   Verdict record_write(ClientInstance writer, bool is_rival_connected, bool has_data = true);
 
-  // Adds `guest` to `registered_guests`, unless it has a record or the limit is reached.
+  // Adds `guest` to `registered_guests`, if it lacks that and the limit permits it.
   void register_guest(ClientInstance guest);
+  // Also true for an owner or a waiter from before format version 5.
+  bool lacks_registration(ClientInstance guest) const;
   bool has_record(ClientInstance instance) const;
 
   // Whether record_write() would accept `writer`, and change nothing.
@@ -89,7 +91,7 @@ struct Ownership {
   size_t count_records() const { return list_candidates().size() + fenced.size(); }
   bool is_full() const { return count_records() >= kMaxRecordCount; }
   std::vector<ClientInstance> list_candidates() const;  // The waiters and the idle guests.
-  bool may_take_over(ClientInstance writer) const;
+  bool may_take_over(ClientInstance writer, bool has_waited) const;
   bool is_idle_predecessor(ClientInstance guest) const;
   void fence_instance(ClientInstance instance);
   void fence_owner();

@@ -10,7 +10,7 @@ from harness.client import Client
 from harness.cluster import MIB
 from harness.gateway_group import find_holder, run_gateway_group
 from harness.qemu_disk import open_qemu_disk
-from harness.qemu_process import run_qemu
+from harness.qemu_process import format_direct_drive, run_qemu
 from harness.relay import attach_for_qemu, kill_relay, run_guest, write_pattern
 from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import wait_until
@@ -132,3 +132,32 @@ def test_reader_of_a_snapshot_does_not_count_as_a_writer_of_its_volume(start_clu
 
     cluster.run("volume", "detach", "vm")
     assert reader.read(0, 1) == b"\0"
+
+
+def test_detach_of_a_direct_guest_needs_force_after_its_migration(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    source_uri = cluster.create_attached_volume("vm", MIB)
+    with run_qemu(format_direct_drive(cluster.attach("vm")) + " -incoming defer") as destination:
+        with run_qemu(format_direct_drive(source_uri)) as source:
+            assert "wrote" in source.run_io("write 0 4k")
+            source.start_slow_migration(destination)
+            source.finish_migration(destination)
+        assert "read 4096" in destination.run_io("read 0 4k")
+
+        assert_detach_is_refused(cluster)
+
+
+def test_only_a_direct_reader_from_before_the_release_prevents_a_detach(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    source = Client(cluster.create_attached_volume("vm", MIB))
+    source.write(0, b"data")
+    destination = Client(cluster.attach("vm"))
+    read_only_client = Client(cluster.attach("vm", "--read-only"))
+    source.disconnect()
+    later_reader = Client(cluster.attach("vm"))
+    assert_detach_is_refused(cluster)
+
+    destination.disconnect()
+
+    assert read_only_client.read(0, 4) == later_reader.read(0, 4) == b"data"
+    cluster.run("volume", "detach", "vm")

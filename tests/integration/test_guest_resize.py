@@ -2,8 +2,9 @@
 
 import pytest
 
+from harness.client import Client
 from harness.cluster import MIB
-from harness.qemu_process import run_qemu
+from harness.qemu_process import format_direct_drive, run_qemu
 from test_migration_and_resize import resize_once_alone
 
 
@@ -61,3 +62,32 @@ def test_resize_is_refused_until_a_migration_has_ended(cluster):
         source.process.terminate()
         resize_once_alone(cluster, destination)
         assert destination.run_io("write -P 7 24M 4k").startswith("wrote")
+
+
+def test_resize_is_refused_while_a_direct_destination_waits(cluster):
+    cluster.run("volume", "create", "vm", "--size", 16 * MIB)
+    with run_qemu(cluster.attach("vm", "--format=qemu")) as source:
+        reader = Client(cluster.attach("vm", "--read-only"))
+        with run_qemu(format_direct_drive(cluster.attach("vm")) + " -incoming defer"):
+            cluster.run("volume", "resize", "vm", "--size", 32 * MIB)
+
+            result = cluster.run("guest", "resize", "--qmp", source.qmp_path, expected_status=1)
+
+            assert "migration" in result.stderr and get_disk_sizes(source) == [16 * MIB]
+        resize_once_alone(cluster, source)
+        assert get_disk_sizes(source) == [32 * MIB] and reader.read(0, 1) == b"\0"
+
+
+def test_disk_below_filters_grows(cluster):
+    arguments = attach_two_disks(cluster).replace(
+        "-device virtio-blk-pci,drive=disk0",
+        "-object throttle-group,id=limits -blockdev driver=throttle,throttle-group=limits,"
+        "node-name=lower,file=disk0 -blockdev driver=copy-on-read,node-name=upper,file=lower "
+        "-device virtio-blk-pci,drive=upper")
+    with run_qemu(arguments) as guest:
+        cluster.run("volume", "resize", "first", "--size", 32 * MIB)
+
+        cluster.run("guest", "resize", "--qmp", guest.qmp_path)
+
+        assert get_disk_sizes(guest) == [32 * MIB, 16 * MIB]
+        assert guest.run_io("write -P 7 24M 4k").startswith("wrote")

@@ -9,7 +9,7 @@ import pytest
 
 from harness.client import Client
 from harness.cluster import MIB
-from harness.scenarios import SMALL_CLUSTER, get_outcome
+from harness.scenarios import SMALL_CLUSTER, get_outcome, reconfigure_nodes
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 OWNER_HOST, OTHER_HOST = "127.0.0.2", "127.0.0.3"
@@ -81,3 +81,16 @@ def test_uri_of_a_crashed_owner_writes_on_another_host(cluster, uri):
     HostClient(uri, OWNER_HOST).write(0, b"owner")
     wait_until(lambda: cluster.get_clients("vm")[0]["is_disconnected"], "the close is detected")
     HostClient(uri, OTHER_HOST).write(0, b"other")
+
+
+@pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="needs IPv6")
+def test_owner_is_the_same_host_for_a_dual_stack_listener(cluster, uri):
+    owner = Client(uri)
+    owner.write(0, b"owner")
+    parts = urlsplit(uri)
+
+    # It has the peer addresses of [::], without occupying the port of other tests' gateways.
+    reconfigure_nodes(cluster, "gateway-0", nbd_tls="off",
+                      nbd_listen_addresses=[f"[::ffff:{parts.hostname}]:{parts.port}"])
+
+    Client(uri).write(0, b"again")

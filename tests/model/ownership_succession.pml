@@ -9,6 +9,7 @@
 //   NO_PERMANENT_FENCE   a handover removes the fences of its client's guests
 //   NO_AMBIGUITY_CHECK   a handover selects one of several guests of its client
 //   NO_OPEN_ORDER        a handover selects an idle guest that opened before its client's owner
+//   NO_RECORD_CHECK      the resent release of a guest without a record cancels a handover
 //
 // Which guest gets the lock. Two hosts, each with one client, run two guests each. A guest's index
 // is reused after its release, so starts, migrations and handovers are unbounded. One guest runs
@@ -53,6 +54,7 @@ byte sources;        // The virtual machine has been migrated from them.
 // History, for the assertions.
 byte rightful = 0;  // It runs the virtual machine. With NOBODY, the next writer does.
 byte replaced;      // They have been fenced, or were running at a handover to another guest.
+byte reserved;      // Only these may write next, until one of them has closed.
 
 inline set_owner(guest) {
   owner = guest;
@@ -81,6 +83,8 @@ inline record_write() {
   :: !HAS(fenced, SELF) && (owner == SELF || HAS(designated, SELF) ||
                             (owner == NOBODY && designated == 0 && !is_contested)) ->
        assert(!HAS(replaced, SELF) && (rightful == SELF || rightful == NOBODY));
+       assert(reserved == 0 || HAS(reserved, SELF));
+       reserved = 0;
        rightful = SELF;
        set_owner(SELF);
        fenced = fenced | waiters;
@@ -103,6 +107,7 @@ inline hand_over(target) {
 #endif
   :: else ->
        rightful = target;
+       reserved = (target == NOBODY && !IS_OWN_CLIENT_OWNER -> OWN_CLIENT : 0);
        replaced = unreleased & ~BIT(target);
 #ifdef NO_PERMANENT_FENCE
        fenced = fenced & ~OWN_CLIENT;
@@ -159,6 +164,7 @@ end:
   :: d_step {
        HAS(unreleased & ~running, SELF) ->
        REMOVE(unreleased, SELF);
+       reserved = (HAS(reserved & ~fenced, SELF) -> 0 : reserved);
        older = older & ~OWN_CLIENT;
        REMOVE(replaced, SELF);
        REMOVE(waiters, SELF);
@@ -169,6 +175,10 @@ end:
        fi;
        REMOVE(fenced, SELF)
      }
+#ifdef NO_RECORD_CHECK
+  // Its relay resends RELEASE.
+  :: d_step { HAS(designated & ~unreleased, SELF) -> select_successor() }
+#endif
   // A handover completes a migration, or selects a replacement that has started. Within one
   // client, the operator means the guest that opened the volume last, or one whose write waits.
   :: d_step {

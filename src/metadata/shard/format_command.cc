@@ -21,6 +21,19 @@ void schedule_release_scans(ShardState& state) {
   }
 }
 
+// A holder registers the open guests when it opens the volume again. A handover fences only those.
+void revoke_exclusive_leases(ShardState& state) {
+  std::vector<AttachmentId> ids;
+  for (const auto& [id, attachment] : state.attachments) {
+    if (attachment->is_held && attachment->is_exclusive()) {
+      ids.push_back(id);
+    }
+  }
+  for (const AttachmentId id : ids) {
+    revoke_lease(state, id);
+  }
+}
+
 }  // namespace
 
 Result<proto::Empty> activate_format(ShardState& state,
@@ -30,6 +43,9 @@ Result<proto::Empty> activate_format(ShardState& state,
   }
   if (state.format_version < kFormatVersion4 && request.format_version() >= kFormatVersion4) {
     list_legacy_clients(state);
+  }
+  if (state.format_version < kFormatVersion5 && request.format_version() >= kFormatVersion5) {
+    revoke_exclusive_leases(state);
   }
   state.format_version = std::max(state.format_version, request.format_version());
   return proto::Empty();

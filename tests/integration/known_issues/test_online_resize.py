@@ -1,7 +1,6 @@
 """Disks that `guest resize` does not grow."""
 
 import re
-from urllib.parse import urlsplit
 
 import pytest
 
@@ -19,36 +18,9 @@ def cluster(start_cluster):
     return cluster
 
 
-def bypass_relay(qemu_arguments, uri):
-    parts = urlsplit(uri)
-    arguments, count = re.subn(
-        r"server\.type=unix,server\.path=[^,]+,export=\d+",
-        f"server.type=inet,server.host={parts.hostname},server.port={parts.port},"
-        f"export={parts.path[1:]}", qemu_arguments)
-    assert count == 1, qemu_arguments
-    return arguments
-
-
 def resize_guest(cluster, guest):
     cluster.run("volume", "resize", "vm", "--size", 32 * MIB)
     return cluster.run("guest", "resize", "--qmp", guest.qmp_path, expected_status=None)
-
-
-@pytest.mark.parametrize("is_direct", [False, pytest.param(True, marks=expect_failure(
-    "the gateway cannot distinguish a destination without a relay from a reader"))])
-def test_new_range_is_readable_after_a_migration(cluster, is_direct):
-    arguments = cluster.attach("vm", "--format=qemu")
-    destination_arguments = (bypass_relay(arguments, cluster.attach("vm")) if is_direct
-                             else arguments)
-    with (run_qemu(arguments) as source,
-          run_qemu(destination_arguments + " -incoming defer") as destination):
-        is_refused = resize_guest(cluster, source).returncode != 0
-        assert is_refused or "wrote" in source.run_io("write -P 7 24M 4k")
-        source.start_slow_migration(destination)
-        source.finish_migration(destination)
-
-        output = destination.run_io("read -P 7 24M 4k")
-        check_promise(is_refused or output.startswith("read 4096"), f"the guest got {output}")
 
 
 @expect_failure("QEMU refuses block_resize for a read-only node")
@@ -86,17 +58,3 @@ def test_disk_grows_during_a_migration(cluster, has_started):
 
         assert result.returncode == 0 or "migration" in result.stderr, result.stderr
         check_promise(get_disk_sizes(destination) == [32 * MIB], result.stderr)
-
-
-@expect_failure("only the top two nodes of a device are examined")
-def test_disk_below_a_filter_grows(cluster):
-    cluster.run("volume", "create", "data", "--size", 32 * MIB)
-    arguments = cluster.run("volume", "attach", "vm", "data", "--format=qemu").stdout.replace(
-        "-device virtio-blk-pci,drive=disk0",
-        "-object throttle-group,id=limits -blockdev driver=throttle,throttle-group=limits,"
-        "node-name=filter,file=disk0 -device virtio-blk-pci,drive=filter")
-    with run_qemu(arguments) as guest:
-        assert resize_guest(cluster, guest).returncode == 0
-
-        sizes = get_disk_sizes(guest)
-        check_promise(sizes == [32 * MIB] * 2, f"the disk sizes are {sizes}")

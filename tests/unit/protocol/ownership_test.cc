@@ -174,6 +174,14 @@ TEST_F(OwnershipTest, NoGuestTakesOverFromAnInheritedOwnerOfItsClient) {
   EXPECT_EQ(record_write(kDuplicate), kWaiting);
 }
 
+TEST_F(OwnershipTest, OnlyANewGuestTakesOverFromADisconnectedOwnerOfItsClient) {
+  record_write({kGuest.client});
+  EXPECT_EQ(record_write(kDuplicate), kWaiting);
+  ownership.min_takeover_client = kLaterDirect.client;
+  EXPECT_EQ(record_write(kDuplicate), kWaiting);
+  EXPECT_EQ(record_write(kGuest), kAccepted);
+}
+
 TEST_F(OwnershipTest, EvictsNoRecordAtTheLimit) {
   record_write(kDirect);
   for (uint64_t id = 1; id <= Ownership::kMaxRecordCount; ++id) {

@@ -1,6 +1,6 @@
-# A large resent write gets EIO although none of its records was evicted
+# A large resent write got EIO although none of its records was evicted
 
-Open. **Found by** a model testing [the fix of evicted records](write-record-evicted.md), of which it is a regression. That fix
+**Found by** a model testing [the fix of evicted records](write-record-evicted.md), of which it is a regression. That fix
 stays, because without it a write applied twice.
 
 **Symptom.** After the table has overflowed, a shared write of 16 MiB that is resent to a restarted gateway gets `EIO`.
@@ -11,7 +11,10 @@ have none.
 **Failed attempt.** A record that has replaced an earlier request's now counts as that proof too. That covers the parts of one
 request (`TheFirstRecordOfARequestProvesThatNoneWasDropped`), but the reproduction still fails.
 
-**Untried fix.** The relay could refresh its base version while it runs, and not only when it connects.
+**Fix.** The relay learned its base version only when it connected, so evictions from long before the write counted. It now repeats the exchange before
+a write if the version is 10 s old. The write is not sent until the reply has arrived.
 
-**Test.** `known_issues/test_unapplied_resent_write.py`.
-It passed from release 0.4.0 on, while its other connections used the guest's relay and process. With a second relay it gets `EIO` again, so the bug is open.
+**Cost.** One round trip every 10 s for each connection that writes a shared volume.
+
+**Test.** `test_unapplied_write_survives_a_gateway_restart_after_earlier_evictions`. Unlike the expected failure that it replaces, it writes 10 s after the previous
+exchange: evictions within that time [still give `EIO`](write-record-evicted.md).

@@ -10,6 +10,4 @@
 | A guest hung after a restart beside a store that was paused for 30 s. | The relay replaced the store, which kept the guest's socket. | A starting relay waits for its store. A replaced one exits, as in the previous row. | `test_stalled_descriptor_store.py` |
 | `relay list` failed while a relay removed itself. | It reads the files without the lock. | It omits a relay whose file is gone. | `test_relay_list.py` |
 
-**What remains.** If both processes are killed, a detached QEMU guest's reconnections are refused, and it waits for its `reconnect-delay`.
-
 **Cost.** New guests of a restarted relay also wait while its store is paused.

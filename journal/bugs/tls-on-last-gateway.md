@@ -9,4 +9,15 @@ requests wait without end after the last one has changed. After that guest has s
 While a plaintext gateway holds the volume, `select_uri_gateway` gives new clients plaintext URIs, so a migration or a new attach does not avoid this.
 That includes the 30 s after the last client has closed, and an attach whose `--gateway` requires TLS.
 
-**Status.** Open. The test is `known_issues/test_tls_on_last_gateway.py`.
+**Fix.** After `ERR_TLS_REQD`, a relay with the cluster's authority repeats the attempt with TLS, and starts with TLS from then on. It first tries every other address,
+because a gateway cannot forward to a holder in the other mode, and because an open with TLS moves the volume to the other default group, away from its plaintext clients.
+
+**What remains.** `known_issues/test_tls_on_last_gateway.py` shows these cases.
+
+| Case | Why |
+|---|---|
+| The relay has no authority. | It would have to trust any certificate. |
+| TLS is turned off. | A client must not fall back to plaintext. A gateway without TLS could accept `STARTTLS`, but would forward that connection in plaintext. |
+| The URI's gateway is down. | Only its open moves the volume to the other default group. Not tried. |
+
+**Test.** `test_guest_with_a_plaintext_uri_outlasts_the_change_to_tls`.

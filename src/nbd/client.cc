@@ -25,6 +25,8 @@ Task<Result<ExportInfo>> negotiate(Stream& stream, Handshake handshake) {
                                 to_string_view(body.get_bytes()));
       if (header.type == std::to_underlying(OptionReply::kErrorPolicy)) {
         refusal.error().detail = kRefusedByPolicy;
+      } else if (header.type == std::to_underlying(OptionReply::kErrorTlsRequired)) {
+        refusal.error().detail = kRefusedWithoutTls;
       }
       co_return refusal;
     }

@@ -15,6 +15,8 @@ namespace caldera::nbd {
 
 // The Error::detail of an export that the server has refused with ERR_POLICY.
 inline constexpr std::string_view kRefusedByPolicy = "ERR_POLICY";
+// The same for any option and ERR_TLS_REQD.
+inline constexpr std::string_view kRefusedWithoutTls = "ERR_TLS_REQD";
 
 inline constexpr uint64_t kMinExplicitCookie = uint64_t{1} << 63;
 

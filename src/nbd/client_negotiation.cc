@@ -1,5 +1,6 @@
 #include "nbd/client_negotiation.h"
 
+#include "nbd/client.h"
 #include "runtime/resolving_network.h"
 
 namespace caldera::nbd {
@@ -74,8 +75,12 @@ Task<Status> skip_option_replies(Stream& stream, Option option) {
       CO_RETURN_IF_ERROR(co_await stream.read_exactly(body.get_bytes()));
     }
     if (!is_valid || (header.type & kOptionErrorBit) != 0) {
-      co_return make_error(ErrorCode::kUnsupported, "the server did not accept NBD option {}",
-                           std::to_underlying(option));
+      auto refusal = make_error(ErrorCode::kUnsupported, "the server did not accept NBD option {}",
+                                std::to_underlying(option));
+      if (header.type == std::to_underlying(OptionReply::kErrorTlsRequired)) {
+        refusal.error().detail = kRefusedWithoutTls;
+      }
+      co_return refusal;
     }
     if (header.type == std::to_underlying(OptionReply::kAck)) {
       co_return Status();

@@ -54,7 +54,7 @@ Connector::Connector(Network& network, Uri uri, TlsStarter start_tls,
                      bool selects_allocation_context, std::optional<KnownGateways> gateways)
     : network_(network),
       uri_(std::move(uri)),
-      start_tls_(uri_.uses_tls ? std::move(start_tls) : nullptr),
+      start_tls_(std::move(start_tls)),
       selects_allocation_context_(selects_allocation_context),
       gateways_(std::move(gateways)),
       open_timeout_(kMinOpenTimeout) {
@@ -92,8 +92,9 @@ Task<Result<Connector::Connection>> Connector::connect_to_other_gateway(
 
 Task<Result<Connector::Connection>> Connector::connect_to_holder(Duration timeout) {
   const auto attempt = [](Connector& self, std::string address) -> Task<Result<Connection>> {
-    CO_ASSIGN_OR_RETURN(auto stream, co_await self.open_stream(address));
-    co_return co_await self.open_export(std::move(stream), address);
+    const bool uses_tls = self.uses_tls_;
+    CO_ASSIGN_OR_RETURN(auto stream, co_await self.open_stream(address, uses_tls));
+    co_return co_await self.open_export(std::move(stream), address, uses_tls);
   };
   return run_handshake_step(attempt(*this, holder_), timeout);
 }
@@ -153,12 +154,13 @@ Task<Result<Connector::Connection>> Connector::race_addresses(std::vector<std::s
 
 Task<> Connector::repeat_attempts(std::string address, Race& race) {
   const bool is_uri_address = address == uri_address_;
+  bool uses_tls = uses_tls_;
   for (size_t attempt_count = 1; get_time() < race.deadline; ++attempt_count) {
     const Instant start_time = get_time();
     Duration retry_delay = kConnectBackoff.get_delay(attempt_count);
     Result<Connection> connection;
-    if (auto stream = co_await open_stream(address)) {
-      connection = co_await open_export(*std::move(stream), address);
+    if (auto stream = co_await open_stream(address, uses_tls)) {
+      connection = co_await open_export(*std::move(stream), address, uses_tls);
     } else {
       connection = std::unexpected(stream.error());
       retry_delay =
@@ -185,6 +187,11 @@ Task<> Connector::repeat_attempts(std::string address, Race& race) {
       co_return;
     }
     const Error& error = connection.error();
+    // A gateway in the other mode cannot forward a connection, so all others are tried first.
+    if (!uri_.uses_tls && start_tls_ && race.failed_address_count == race.address_count) {
+      uses_tls =
+          uses_tls ? error.code != ErrorCode::kUnsupported : error.detail == kRefusedWithoutTls;
+    }
     const bool is_new_error = is_uri_address
                                   ? std::exchange(last_error_, error.message) != error.message
                                   : attempt_count == 1;
@@ -201,13 +208,13 @@ Task<> Connector::repeat_attempts(std::string address, Race& race) {
   race.changed.notify_all();
 }
 
-Task<Result<std::unique_ptr<Stream>>> Connector::open_stream(std::string address) {
+Task<Result<std::unique_ptr<Stream>>> Connector::open_stream(std::string address, bool uses_tls) {
   CO_ASSIGN_OR_RETURN(Address server,
                       address == uri_address_ ? uri_.address : parse_address(address));
   CO_ASSIGN_OR_RETURN(auto stream,
                       co_await run_handshake_step(
                           connect_to_server(network_, std::move(server), kHandshakeFixedNewstyle,
-                                            start_tls_, address_index_),
+                                            uses_tls ? start_tls_ : nullptr, address_index_),
                           kGreetingTimeout));
   // A write that the kernel retransmitted later could replace newer data of a shared attachment.
   stream->enable_abortive_close();
@@ -215,7 +222,7 @@ Task<Result<std::unique_ptr<Stream>>> Connector::open_stream(std::string address
 }
 
 Task<Result<Connector::Connection>> Connector::open_export(std::unique_ptr<Stream> stream,
-                                                           std::string address) {
+                                                           std::string address, bool uses_tls) {
   if (selects_allocation_context_) {
     CO_RETURN_IF_ERROR(co_await run_handshake_step(
         select_allocation_context(*stream, uri_.export_name), open_timeout_));
@@ -236,17 +243,18 @@ Task<Result<Connector::Connection>> Connector::open_export(std::unique_ptr<Strea
   Connection connection{std::move(opened_client), std::move(address)};
   // Only a gateway sends either, and it accepts only a secret of its own cluster.
   if (gateways_ && !connection.get_route() && connection.client->get_info().serial.empty()) {
-    CO_RETURN_IF_ERROR(co_await run_handshake_step(check_rejects_unknown_export(connection.address),
-                                                   kMinOpenTimeout));
+    CO_RETURN_IF_ERROR(co_await run_handshake_step(
+        check_rejects_unknown_export(connection.address, uses_tls), kMinOpenTimeout));
   }
+  uses_tls_ = uses_tls;
   learn_cluster_tag(connection);
   learn_route(connection);
   co_return connection;
 }
 
 // A server that accepts every export name, as nbdkit does, serves another disk than the URI's.
-Task<Status> Connector::check_rejects_unknown_export(std::string address) {
-  CO_ASSIGN_OR_RETURN(auto stream, co_await open_stream(address));
+Task<Status> Connector::check_rejects_unknown_export(std::string address, bool uses_tls) {
+  CO_ASSIGN_OR_RETURN(auto stream, co_await open_stream(address, uses_tls));
   const auto client = co_await Client::open_export(
       std::move(stream),
       {.export_name = std::string(kUnknownExportName), .pending_option = Option::kInfo});

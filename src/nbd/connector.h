@@ -39,7 +39,8 @@ class Connector {
     bool is_forwarded() const { return get_route() && !get_route()->forwarder.empty(); }
   };
 
-  // Without `gateways`, it requests no Route, and uses only the address of `uri`.
+  // Without `gateways`, it requests no Route, and uses only the address of `uri`. With
+  // `start_tls`, a plaintext `uri` uses TLS once only gateways that require it remain.
   Connector(Network& network, Uri uri, TlsStarter start_tls, bool selects_allocation_context,
             std::optional<KnownGateways> gateways);
 
@@ -77,9 +78,10 @@ class Connector {
   Task<Result<Connection>> race_addresses(std::vector<std::string> addresses, Duration start_delay,
                                           Instant deadline);
   Task<> repeat_attempts(std::string address, Race& race);
-  Task<Result<std::unique_ptr<Stream>>> open_stream(std::string address);
-  Task<Result<Connection>> open_export(std::unique_ptr<Stream> stream, std::string address);
-  Task<Status> check_rejects_unknown_export(std::string address);
+  Task<Result<std::unique_ptr<Stream>>> open_stream(std::string address, bool uses_tls);
+  Task<Result<Connection>> open_export(std::unique_ptr<Stream> stream, std::string address,
+                                       bool uses_tls);
+  Task<Status> check_rejects_unknown_export(std::string address, bool uses_tls);
   void learn_cluster_tag(const Connection& connection);
   void learn_route(const Connection& connection);
 
@@ -87,6 +89,7 @@ class Connector {
   Uri uri_;
   std::string uri_address_ = format_address(uri_.address);
   TlsStarter start_tls_;
+  bool uses_tls_ = uri_.uses_tls;  // As of the last connection.
   bool selects_allocation_context_;
   Option export_option_ = Option::kGo;
   std::optional<KnownGateways> gateways_;

@@ -32,6 +32,9 @@ constexpr Duration kSilenceTimeoutResetPeriod = 10min;
 constexpr Duration kHolderConnectTimeout = 200ms;
 constexpr Backoff kRouteRefreshBackoff{.min_delay = 2s, .max_delay = 5min};
 
+// An older base version is refreshed before a modification, at the cost of one round trip.
+constexpr Duration kMaxBaseVersionAge = 10s;
+
 // Sends `id`, and replaces it with the reply. Release 0.2.0 lacks these commands.
 Task<Status> exchange_identifier(Client& client, Command command, uint64_t& id) {
   const Result<Buffer> reply = co_await client.call(command, id, sizeof(BigUint64));
@@ -200,8 +203,11 @@ Task<Status> ReconnectingClient::acquire_ownership(bool has_been_fenced) {
 }
 
 Task<Status> ReconnectingClient::release_ownership() {
-  const Result<Buffer> reply =
-      co_await call(Command::kReleaseOwnership, guest_.instance_id.value_or(0), 0);
+  const uint64_t instance_id = guest_.instance_id.value_or(0);
+  Result<Buffer> reply = co_await call(Command::kUnregisterInstance, instance_id, 0);
+  if (has_error(reply, ErrorCode::kInvalidArgument)) {  // The gateway is of release 0.4.0.
+    reply = co_await call(Command::kReleaseOwnership, instance_id, 0);
+  }
   const bool is_released = reply || has_error(reply, ErrorCode::kInvalidArgument) ||
                            has_error(reply, ErrorCode::kPermissionDenied);
   co_return is_released ? Status() : std::unexpected(reply.error());
@@ -298,15 +304,34 @@ Task<Status> ReconnectingClient::prepare_connection(Client& client) {
   if (guest_.store_sender) {
     guest_.store_sender(guest_.sender);
   }
-  uint64_t version = guest_.get_min_base_version ? guest_.get_min_base_version() : UINT64_MAX;
-  for (const Modification& modification : modifications_) {
-    version = std::min(version, modification.base_version);
-  }
+  uint64_t version = get_min_base_version();
   CO_RETURN_IF_ERROR(co_await exchange_identifier(client, Command::kExchangeBaseVersion, version));
   if (version != UINT64_MAX) {
     base_version_ = version;
   }
+  base_version_time_ = get_time();
   co_return Status();
+}
+
+uint64_t ReconnectingClient::get_min_base_version() const {
+  uint64_t version = guest_.get_min_base_version ? guest_.get_min_base_version() : UINT64_MAX;
+  for (const Modification& modification : modifications_) {
+    version = std::min(version, modification.base_version);
+  }
+  return version;
+}
+
+Task<> ReconnectingClient::refresh_base_version() {
+  const Semaphore::Permit lock = co_await base_version_lock_.acquire();
+  if (get_time() < base_version_time_ + kMaxBaseVersionAge) {
+    co_return;
+  }
+  // A modification that call() repeats after kNoSpace may get `base_version_` meanwhile.
+  const uint64_t version = std::min(get_min_base_version(), base_version_);
+  if (const auto reply = co_await call(Command::kExchangeBaseVersion, version, sizeof(BigUint64))) {
+    base_version_ = load_record<BigUint64>(reply->get_bytes());
+  }
+  base_version_time_ = get_time();
 }
 
 void ReconnectingClient::drop_connection(const Error& error) {

@@ -78,6 +78,10 @@ class ReconnectingClient {
   // Precedes every modification that has not been sent yet.
   uint64_t get_base_version() const { return base_version_; }
 
+  // Call it before each modification of a shared disk. With an outdated base version, the eviction
+  // of write records that precede the modification would fail its resend.
+  Task<> refresh_base_version();
+
   // Like Client::call(). If it has to reconnect, it can also fail like connect(). If an earlier
   // attempt may have applied a modification, kPermissionDenied becomes kIo. If `wait_for_space` is
   // set, it is awaited after each kNoSpace, and the request is then repeated with the same WriteId.
@@ -119,6 +123,7 @@ class ReconnectingClient {
   Task<Status> ensure_connection();
   Task<Status> identify_instance(Client& client, uint64_t instance_id);
   Task<Status> register_instance(Client& client) const;
+  uint64_t get_min_base_version() const;
   uint64_t allocate_cookie();
   bool overlaps_earlier_modification(const Modification& modification) const;
   Task<Result<Connector::Connection>> open_connection();
@@ -144,6 +149,8 @@ class ReconnectingClient {
   IntrusiveList<Modification> modifications_;         // The unanswered ones, oldest first.
   WaitQueue modification_ended_;
   uint64_t base_version_ = 0;  // The last reply to Command::kExchangeBaseVersion.
+  Instant base_version_time_;
+  Semaphore base_version_lock_{1};
   uint64_t last_sequence_ = 0;
   uint64_t slot_count_ = 0;
   std::vector<uint64_t> free_slots_;

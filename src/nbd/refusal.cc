@@ -31,9 +31,4 @@ RefusalSource classify_refusal(const Error& error, std::string_view cluster_tag)
              : RefusalSource::kOtherCluster;
 }
 
-bool is_revocation(const Error& error, std::string_view cluster_tag) {
-  const RefusalSource source = classify_refusal(error, cluster_tag);
-  return source == RefusalSource::kOwnCluster || source == RefusalSource::kUnknown;
-}
-
 }  // namespace caldera::nbd

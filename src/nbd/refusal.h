@@ -24,7 +24,4 @@ enum class RefusalSource {
 // `error` is that of a handshake. `cluster_tag` is the client's, and may be empty.
 RefusalSource classify_refusal(const Error& error, std::string_view cluster_tag);
 
-// For a client that has asked only the URI's address, and so has to accept kUnknown.
-bool is_revocation(const Error& error, std::string_view cluster_tag);
-
 }  // namespace caldera::nbd

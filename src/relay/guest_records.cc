@@ -14,7 +14,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GuestRecord, instance_id, process, export_nam
                                    uses_default_export, has_requested_ownership, has_been_fenced,
                                    is_displaced, has_exited, is_closed, is_connected,
                                    connection_count, lost_connection_count, size_bytes,
-                                   has_acquired_ownership, is_waiting, is_fence_reversible)
+                                   has_acquired_ownership, is_waiting, is_fence_reversible,
+                                   was_disconnected_by_relay)
 // NOLINTEND(misc-use-internal-linkage)
 
 namespace {
@@ -49,6 +50,7 @@ void decode_guests(const nlohmann::json& document, GuestRecords& guests) {
                                              !entry.contains("has_acquired_ownership"));
     entry.emplace("has_acquired_ownership", entry.at("has_requested_ownership"));
     entry.emplace("is_waiting", false);
+    entry.emplace("was_disconnected_by_relay", false);
     guests.push_back(entry.get<GuestRecord>());
   }
   for (GuestRecord& guest : guests) {

@@ -33,11 +33,11 @@ struct GuestRecord {
   // A relay of release 0.4.0 has set `has_been_fenced`, and kept it if a handover removed the
   // fence.
   bool is_fence_reversible = false;
+  bool was_disconnected_by_relay = false;  // So a close by the guest may not be its last one.
 
   // The file lacks these.
   uint32_t device_count = 0;  // The connections and the handshakes.
   bool is_stored = false;
-  bool was_disconnected_by_relay = false;  // So a close by the guest may not be its last one.
 };
 
 using GuestRecords = std::list<GuestRecord>;

@@ -86,6 +86,7 @@ Result<size_t> LoggedStream::receive_bytes(MutableByteSpan destination) {
   postpone_memory_release();
   const ssize_t result = log_->receive_input(get_socket(), destination.size());
   if (result == 0 || (result < 0 && errno != EAGAIN)) {
+    has_input_ended_ |= result == 0;  // The poll may report it only later.
     return make_error(ErrorCode::kUnavailable, "the peer closed the connection");
   }
   // A short read has drained the socket, and only new data triggers the poll again.

@@ -23,6 +23,7 @@ class LoggedStream final : public Stream {
   size_t get_queued_bytes() const override;
   bool is_output_acknowledged() const override { return get_queued_bytes() == 0; }
   PeerState get_peer_state() const override;
+  bool is_closed_by_peer() const override { return has_input_ended_ || has_output_failed_; }
   Task<> wait_writable(size_t queued_bytes_limit) override;
   Task<> end_output() override;
   std::string get_peer_name() const override { return "guest"; }

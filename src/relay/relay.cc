@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "base/scope_exit.h"
-#include "nbd/refusal.h"
 #include "nbd/transmission.h"
 
 namespace caldera::relay {
@@ -11,30 +10,12 @@ namespace {
 // A guest can start during a failover, but its start does not hang during a longer outage.
 constexpr Duration kOpenTimeout = 60s;
 constexpr Duration kRetryDelay = 1s;
+constexpr Duration kRevocationQueryTimeout = 5s;
 // QEMU has at most 16 requests in flight, so its read passes any writes that wait.
 constexpr uint64_t kMaxStalledWriteBytes = 15 * uint64_t{nbd::kMaxPayloadSize};
 constexpr Duration kRivalPollInterval = 50ms;
 constexpr Duration kSizeRefreshInterval = 2s;
 constexpr Duration kRequestPollInterval = 50ms;
-
-// Fails every request. The kernel and QEMU would wait for another connection if this one closed.
-class RevokedDevice final : public nbd::BlockDevice {
- public:
-  explicit RevokedDevice(Error error) : error_(std::move(error)) {}
-
-  const nbd::DeviceInfo& get_info() const override { return info_; }
-  void start_read(nbd::Operation operation) override { operation.fail(error_); }
-  void start_write(nbd::Operation operation, Buffer /*data*/) override { operation.fail(error_); }
-
-  Task<Result<std::vector<nbd::AllocationExtent>>> get_allocation(uint64_t /*offset*/,
-                                                                  uint64_t /*length*/) override {
-    co_return std::unexpected(error_);
-  }
-
- private:
-  Error error_;
-  nbd::DeviceInfo info_{.size_bytes = INT64_MAX};
-};
 
 // Only the limits of the connection apply, so a client that is paused is never disconnected.
 Task<Status> serve_device(Stream& stream, nbd::BlockDevice& device, ConnectionSettings settings) {
@@ -49,6 +30,12 @@ bool can_withdraw_registration(const GuestRecord& guest) {
   return !guest.is_closed && !guest.is_device() && guest.device_count == 0 &&
          !guest.has_acquired_ownership && !guest.is_waiting && !guest.has_been_fenced &&
          !guest.is_displaced;
+}
+
+// Whether `guest` has sent no write, and has closed all of its connections itself, without DISC.
+bool is_closed_reader(const GuestRecord& guest) {
+  return guest.lost_connection_count > 0 && !guest.was_disconnected_by_relay &&
+         guest.has_requested_ownership && can_withdraw_registration(guest);
 }
 
 }  // namespace
@@ -71,8 +58,7 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
       guest_->lost_connection_count += may_reconnect() ? 1 : 0;
       guest_->was_disconnected_by_relay |= !has_disconnected_ && !is_closed_by_guest_;
     }
-    if (guest_->lost_connection_count > 0 && !guest_->was_disconnected_by_relay &&
-        guest_->has_requested_ownership && can_withdraw_registration(*guest_)) {
+    if (is_closed_reader(*guest_)) {
       relay_.releases_.spawn(relay_.withdraw_unless_fenced(*guest_));
     }
     relay_.update_guest(guest_);
@@ -86,6 +72,13 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
     info_.disk->max_stalled_write_bytes = kMaxStalledWriteBytes;
     tasks_.spawn(client_->maintain_connection());  // A detach then needs --force.
     co_return Status();
+  }
+
+  // Replaces connect_to_gateway(), and fails every request with `error`. The kernel and QEMU would
+  // wait for another connection if this one were closed or refused.
+  void record_revocation(Error error, uint64_t size_bytes) {
+    revocation_ = std::move(error);
+    info_.size_bytes = size_bytes;
   }
 
   // Refuses a connection that would leave a guest with failing requests. Its start, its migration
@@ -124,14 +117,14 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
   }
 
   Task<Status> serve_requests(ConnectionSettings settings) {
-    if (guest_->is_device()) {
+    if (guest_->is_device() && !revocation_) {
       tasks_.spawn(follow_volume_size());
     }
     const Status status = co_await serve_device(*stream_, *this, settings);
     // The close ends the connection even if its DISC is behind writes that wait.
     has_disconnected_ =
         has_disconnected_ || (has_received_disconnect_ && has_received_disconnect_());
-    is_closed_by_guest_ = has_peer_closed();
+    is_closed_by_guest_ = stream_->is_closed_by_peer();
     co_return status;
   }
 
@@ -148,7 +141,11 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
   void record_disconnect() override { has_disconnected_ = true; }
 
   void start_read(nbd::Operation operation) override {
-    tasks_.spawn(run_read(std::move(operation)));
+    if (revocation_) {
+      operation.fail(*revocation_);
+    } else {
+      tasks_.spawn(run_read(std::move(operation)));
+    }
   }
 
   void start_write(nbd::Operation operation, Buffer data) override {
@@ -176,6 +173,9 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
  private:
   Task<Status> ensure_client(std::unique_ptr<nbd::ReconnectingClient>& client,
                              nbd::ClientPurpose purpose) {
+    if (revocation_) {
+      co_return std::unexpected(*revocation_);
+    }
     const Semaphore::Permit lock = co_await additional_client_lock_.acquire();
     while (!client) {
       if (auto result = co_await open_client(purpose);
@@ -316,7 +316,7 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
                      "an earlier relay may have sent this write, and its replay was refused: {}",
                      status.error());
     }
-    if (client_->is_fenced()) {
+    if (!revocation_ && client_->is_fenced()) {
       is_owner_ = false;
       const bool was_reversible = std::exchange(guest_->is_fence_reversible, false);
       if (!std::exchange(guest_->has_been_fenced, true) || was_reversible) {
@@ -327,7 +327,12 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
   }
 
   Task<Status> send_write(const nbd::Operation& operation, Buffer data) {
-    if (!info_.allows_multiple_connections && !may_write_immediately()) {
+    if (revocation_) {
+      co_return std::unexpected(*revocation_);
+    }
+    if (info_.allows_multiple_connections) {
+      co_await client_->refresh_base_version();
+    } else if (!may_write_immediately()) {
       CO_RETURN_IF_ERROR(co_await wait_for_ownership());
     }
     ++sent_write_count_;
@@ -471,6 +476,7 @@ class RelayServer::GuestDevice final : public nbd::BlockDevice {
   WriteIdTable* write_ids_ = nullptr;
   std::function<bool()> has_received_disconnect_;
   nbd::SenderIds sender_;
+  std::optional<Error> revocation_;  // If set, there is no `client_`.
   std::unique_ptr<nbd::ReconnectingClient> client_;
   // BLOCK_STATUS needs structured replies, which exclude the extensions for shared disks.
   std::unique_ptr<nbd::ReconnectingClient> allocation_client_;
@@ -496,9 +502,11 @@ RelayServer::RelayServer(Network& network, RelayTargetFinder find_target, RelayS
     const auto guest = next++;
     guest->is_stored = true;
     guest->has_requested_ownership = true;  // A full file system may have lost that update.
-    guest->was_disconnected_by_relay = guest->is_connected;
+    guest->was_disconnected_by_relay |= guest->is_connected;
     if (guest->is_closed) {
       releases_.spawn(release_guest(guest));
+    } else if (is_closed_reader(*guest)) {
+      releases_.spawn(withdraw_unless_fenced(*guest));
     }
   }
 }
@@ -533,10 +541,10 @@ Task<Status> RelayServer::resume_client(GuestConnection connection, ConnectionSe
     status = co_await device.connect_to_gateway();
   } while (has_error(status, ErrorCode::kUnavailable) && !guest->has_exited);
   if (has_error(status, ErrorCode::kPermissionDenied)) {
-    RevokedDevice revoked_device(status.error());
-    co_return co_await serve_device(connection.stream, revoked_device, settings);
+    device.record_revocation(status.error(), INT64_MAX);
+  } else {
+    CO_RETURN_IF_ERROR(std::move(status));
   }
-  CO_RETURN_IF_ERROR(std::move(status));
   co_return co_await device.serve_requests(settings);
 }
 
@@ -597,6 +605,11 @@ Task<Result<std::unique_ptr<nbd::BlockDevice>>> RelayServer::open_device(Process
     const Status status = co_await device->connect_to_gateway();
     if (status) {
       CO_RETURN_IF_ERROR(device->check_new_connection());
+      co_return device;
+    }
+    if (has_error(status, ErrorCode::kPermissionDenied) && guest->was_disconnected_by_relay &&
+        guest->lost_connection_count > 0 && guest->size_bytes > 0) {
+      device->record_revocation(status.error(), guest->size_bytes);
       co_return device;
     }
     // Only a new guest passes over a revoked URI. A running one must stay revoked.
@@ -702,10 +715,10 @@ Task<> RelayServer::store_until_successful() {
 }
 
 Task<bool> is_target_revoked(Network& network, RelayTarget target) {
-  const auto status = co_await run_until_deadline(
-      nbd::Client::query_export(network, target.uri, target.start_tls), get_time() + kOpenTimeout);
-  co_return status.has_value() && !*status &&
-      nbd::is_revocation(status->error(), target.gateways.cluster_tag);
+  nbd::Connector connector(network, target.uri, target.start_tls,
+                           /*selects_allocation_context=*/false, target.gateways);
+  const auto info = co_await connector.query_export(get_time() + kRevocationQueryTimeout);
+  co_return has_error(info, ErrorCode::kPermissionDenied);
 }
 
 }  // namespace caldera::relay

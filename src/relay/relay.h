@@ -11,7 +11,7 @@ namespace caldera::relay {
 
 struct RelayTarget {
   nbd::Uri uri;
-  TlsStarter start_tls;           // Required if `uri` uses TLS.
+  TlsStarter start_tls;           // Required if `uri` or its gateways use TLS.
   std::string local_export_name;  // Always selects this target, unlike the empty name.
   nbd::KnownGateways gateways;
   std::string previous_export_name;  // Of the target that was added before it, if there is one.
@@ -95,7 +95,7 @@ class RelayServer {
   TaskScope releases_;
 };
 
-// Whether the server of `target` answers, and refuses the export as revoked.
+// Whether a gateway of `target` answers, and refuses the export as revoked.
 Task<bool> is_target_revoked(Network& network, RelayTarget target);
 
 }  // namespace caldera::relay

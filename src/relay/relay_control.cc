@@ -118,14 +118,18 @@ void remove_stale_links(const Relay& new_relay) {
 
 }  // namespace
 
+Result<TlsStarter> create_tls_starter(const nbd::Uri& uri,
+                                      const std::string& authority_certificate) {
+  Result<TlsStarter> starter = rpc::create_client_tls_starter(authority_certificate);
+  return starter || uri.uses_tls ? starter : TlsStarter();
+}
+
 Result<nbd::ExportInfo> query_export(const std::string& uri,
                                      const std::string& authority_certificate,
                                      std::optional<nbd::KnownGateways> gateways, Duration timeout) {
   ASSIGN_OR_RETURN(const nbd::Uri parsed_uri, nbd::parse_uri(uri));
-  TlsStarter start_tls;
-  if (parsed_uri.uses_tls) {
-    ASSIGN_OR_RETURN(start_tls, rpc::create_client_tls_starter(authority_certificate));
-  }
+  ASSIGN_OR_RETURN(const TlsStarter start_tls,
+                   create_tls_starter(parsed_uri, authority_certificate));
   ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
   nbd::Connector connector(loop->get_network(), parsed_uri, start_tls,
                            /*selects_allocation_context=*/false, gateways);
@@ -189,7 +193,9 @@ Result<RelayEndpoint> add_uri_to_relay(const Relay& relay, const std::string& ur
   if (index == config.uris.size()) {
     config.uris.push_back(uri);
   }
-  config.authority_certificate = authority_certificate;
+  if (!authority_certificate.empty()) {
+    config.authority_certificate = authority_certificate;
+  }
   ASSIGN_OR_RETURN(config.socket_owner, select_socket_owner(relay, config.socket_owner,
                                                             socket_owner.value_or(geteuid())));
   RETURN_IF_ERROR(relay.store_config(config));

@@ -12,6 +12,10 @@ struct RelayEndpoint {
   std::string export_name;
 };
 
+// Returns null for a plaintext `uri` without a valid `authority_certificate`.
+Result<TlsStarter> create_tls_starter(const nbd::Uri& uri,
+                                      const std::string& authority_certificate);
+
 // Asks the gateway of `uri`, and then `gateways`. Fails like nbd::Connector::connect(). Without
 // `gateways`, it makes one attempt, and fails like nbd::Client::query_export().
 Result<nbd::ExportInfo> query_export(const std::string& uri,

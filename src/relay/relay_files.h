@@ -31,7 +31,7 @@ struct RelayConfig {
   // One for each attach on this host. The local export "N" is the Nth, and "" is the last
   // one that is not revoked.
   std::vector<std::string> uris;
-  std::string authority_certificate;  // PEM text. Empty if no URI uses TLS.
+  std::string authority_certificate;  // PEM text. May be empty if no URI uses TLS.
   uid_t socket_owner = geteuid();
 
   // Fails with kNotFound.

@@ -16,6 +16,7 @@
 #include "relay/device_supervisor.h"
 #include "relay/domain_resumer.h"
 #include "relay/logged_stream.h"
+#include "relay/relay_control.h"
 #include "rpc/tls_network.h"
 #include "runtime/acceptor.h"
 #include "runtime/uring/event_loop.h"
@@ -60,9 +61,9 @@ Result<RelayTarget> load_target(const Relay& relay, const std::string& export_na
   target.gateways = {relay.load_known_gateways(),
                      std::bind_front(&Relay::store_known_gateways, relay), relay.load_cluster_tag(),
                      std::bind_front(&Relay::store_cluster_tag, relay)};
-  if (target.uri.uses_tls) {
-    ASSIGN_OR_RETURN(TlsStarter starter,
-                     rpc::create_client_tls_starter(config.authority_certificate));
+  ASSIGN_OR_RETURN(TlsStarter starter,
+                   create_tls_starter(target.uri, config.authority_certificate));
+  if (starter) {
     target.start_tls = std::bind_front(start_tls_with_current_authority, relay, std::move(starter));
   }
   return target;

@@ -345,6 +345,22 @@ def test_handover_to_a_guest_that_never_writes_ends_with_that_guest(cluster, sou
     destination.wait_for_reply(cookie)
 
 
+def test_resent_release_does_not_cancel_a_handover(cluster):
+    with run_proxy(cluster) as proxy:
+        guest = Client(proxy.add_relay(cluster.attach("vm")))
+        guest.write(0, b"data")
+        proxy.delays_release_replies = True
+        guest.disconnect()
+        wait_until(lambda: not cluster.get_clients("vm")[0]["is_owner"], "the release is applied")
+        cluster.run("volume", "handover", "vm", "--client", 0)
+
+        proxy.delays_release_replies = False
+        proxy.drop_connections()
+        wait_until(lambda: count_recorded_guests(cluster) == 0, "the release is confirmed")
+
+        assert cluster.get_clients("vm")[0]["is_owner"]
+
+
 def test_process_is_a_new_guest_after_its_disconnection(cluster):
     uri = attach_through_relay(cluster, "vm")
     client = Client(uri)

@@ -6,6 +6,7 @@ import struct
 import time
 
 import nbd
+import pytest
 
 from harness.client import BLOCK_SIZE, Client
 from harness.cluster import MIB
@@ -19,7 +20,9 @@ DELIVERY_SECONDS = 3  # The relay forwards a write within it.
 WRITE, TRIM = 1, 4
 
 
-def test_applied_write_gets_no_eperm_after_a_restart_of_its_relay(start_cluster):
+@pytest.mark.parametrize("command", ["handover vm --client 1", "detach vm --client 0 --force",
+                                     "attach vm --force"])
+def test_applied_write_gets_no_eperm_after_a_restart_of_its_relay(start_cluster, command):
     cluster = start_cluster(**SMALL_CLUSTER)
     cluster.run("volume", "create", "vm", "--size", MIB)
     with run_guest(attach_for_qemu(cluster)) as guest:
@@ -31,7 +34,7 @@ def test_applied_write_gets_no_eperm_after_a_restart_of_its_relay(start_cluster)
         kill_relay(cluster)
         cluster.resume_nodes("storage-0")
         wait_until(lambda: successor.read(0, BLOCK_SIZE)[0] == 2, "the write is applied")
-        cluster.run("volume", "handover", "vm", "--client", 1)
+        cluster.run("volume", *command.split())
         cluster.run("relay", "start")
 
         output = read_output(guest)

@@ -18,6 +18,7 @@ from test_live_limit_during_shard_outage import LIMITED_CLUSTER
 
 SECTOR_SIZE = 512
 QUEUE_DEPTH = 256
+MAX_BASE_VERSION_AGE_SECONDS = 10
 
 
 @contextlib.contextmanager
@@ -111,3 +112,20 @@ def test_resent_write_applies_once_after_writes_of_other_connections(
 def test_write_that_the_next_relay_resends_applies_once(start_cluster, size, connection_count,
                                                         expected_outcome):
     assert resend_overwritten_write(start_cluster, connection_count, True, size) == expected_outcome
+
+
+def test_unapplied_write_survives_a_gateway_restart_after_earlier_evictions(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER | {"disk_size": "96M"})
+    uri = cluster.create_attached_volume("vm", 16 * MIB, "--shared")
+    guest = Client(make_relay_uri(run_tool(BINARY, "relay", "add", "--format=qemu", input=uri)))
+    guest.write(0, b"a" * BLOCK_SIZE)
+    refresh_time = time.monotonic() + MAX_BASE_VERSION_AGE_SECONDS
+    with run_separate_relay(cluster, uri) as other_relay_uri:
+        add_write_records(other_relay_uri, 200)
+    time.sleep(max(0, refresh_time - time.monotonic()))
+    cluster.pause_nodes("gateway-0")
+    cookie = guest.begin_write(0, b"w" * 16 * MIB)
+    assert not guest.poll_reply(cookie, 1)
+    cluster.restart_gateways()
+
+    assert get_outcome(guest, cookie, TIMEOUT_SECONDS) == "ok"

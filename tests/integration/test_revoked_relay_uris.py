@@ -8,7 +8,7 @@ import pytest
 
 from harness.cluster import MIB
 from harness.relay import (attach_for_qemu, get_relay, pause_process, restart_relay, run_guest,
-                           write_in_new_process, write_pattern)
+                           run_io, write_in_new_process, write_pattern)
 from harness.scenarios import SMALL_CLUSTER
 
 OBSERVATION_SECONDS = 20  # A relay first checks its URIs after 5 s and after 15 s.
@@ -67,3 +67,14 @@ def test_revoked_guest_gets_errors_after_a_restart_of_its_relay(cluster):
         restart_relay(cluster)
 
         assert "not permitted" in write_pattern(guest, 2)
+
+
+def test_detached_guest_gets_errors_after_a_kill_of_both_relay_processes(cluster):
+    with run_guest(attach_for_qemu(cluster)) as guest:
+        assert "wrote" in write_pattern(guest, 1)
+        cluster.run("volume", "detach", "vm", "--force")
+        for kills_store in (True, False, True):
+            restart_relay(cluster, kills_store)
+
+            assert "not permitted" in write_pattern(guest, 2)
+            assert "not permitted" in run_io(guest, "read 0 4k")

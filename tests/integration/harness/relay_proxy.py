@@ -15,6 +15,7 @@ from harness.waiting import TIMEOUT_SECONDS
 from known_issues.test_guest_failover import make_relay_uri
 
 ACQUIRE_HEADER = bytes.fromhex("25609513 0000 434a")  # The request magic, the flags and the type.
+RELEASE_HEADERS = [bytes.fromhex(f"25609513 0000 {command}") for command in ("4349", "434c")]
 
 
 class RelayProxy(socketserver.ThreadingTCPServer):
@@ -25,6 +26,7 @@ class RelayProxy(socketserver.ThreadingTCPServer):
         self.gateway_host = gateway_host
         self.connections: list[socket.socket] = []
         self.has_received_acquisition = threading.Event()
+        self.delays_release_replies = False
         self.forwards_acquisitions, self.forwards_replies = threading.Event(), threading.Event()
         self.forwards_acquisitions.set()
         self.forwards_replies.set()
@@ -58,6 +60,8 @@ class RelayProxy(socketserver.ThreadingTCPServer):
                     if source is request and ACQUIRE_HEADER in data:
                         self.has_received_acquisition.set()
                         self.forwards_acquisitions.wait(TIMEOUT_SECONDS)
+                    if self.delays_release_replies and any(map(data.startswith, RELEASE_HEADERS)):
+                        self.forwards_replies.clear()
                     peers[source].sendall(data)
 
 

@@ -4,25 +4,10 @@ import pytest
 
 from harness.cluster import MIB, Cluster
 from harness.known_issue import check_promise, expect_failure
-from harness.relay import (attach_for_qemu, begin_write, get_relay, has_output, restart_relay,
-                           run_guest, write_in_new_process, write_pattern)
+from harness.relay import get_relay, write_in_new_process
 from harness.releases import run_release
 from harness.scenarios import SMALL_CLUSTER
 from test_reused_addresses import move_gateway
-
-
-@expect_failure("the relay refuses each reconnection, and QEMU retries for its reconnect-delay")
-def test_detached_guest_gets_errors_after_a_kill_of_both_relay_processes(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER)
-    cluster.run("volume", "create", "vm", "--size", MIB)
-    with run_guest(attach_for_qemu(cluster)) as guest:
-        assert "wrote" in write_pattern(guest, 1)
-        cluster.run("volume", "detach", "vm", "--force")
-        restart_relay(cluster, kills_store=True)
-
-        begin_write(guest, 2)
-
-        check_promise(has_output(guest, 10), "the write has no reply")
 
 
 @pytest.mark.previous_release

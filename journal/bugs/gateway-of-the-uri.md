@@ -10,16 +10,18 @@
 | OpenStack could not migrate a volume while the gateway was down. | The API did not return the other addresses. | It returns `failover_addresses`, and the connector passes them to `device add`. |
 | A domain did not skip a revoked URI. | A refusal counted only at the URI's address or the holder's. | One with the tag of the relay's cluster counts at any address. |
 | A read-only URI became the domain's. | `relay add` asked one address, and assumed a writable URI without an answer. | It asks the gateways that the host knows. Without an answer, it refuses to change a domain's URI. |
+| `attach \| ssh HOST caldera relay add` failed while the gateway was down. | A plain URI carries one address. | If that gateway is unreachable, a URI that is printed without `failover_addresses` names a running one. |
+| After the gateway's removal, an idle relay with revoked URIs kept running. | Its check asked only the URI's address. | It asks all gateways that it knows. |
+| `node remove` refused for a volume that no gateway had opened. | The cluster could not tell whether its clients have relays. | An attach that configures a relay with other gateways' addresses records that in its client (format 5). |
 
 **Rejected.** Naming a running gateway in every URI: a relay's name depends on the address. Replacing a gateway that has only left the
 group: once all have left, it is the only one that the older URIs can use.
 
-**What remains.** A plain URI carries one address, so `attach | ssh HOST caldera relay add` needs `--failover-address` on a host that knows
-no other gateway. `node remove` still asks for `--force` if an attached volume is not open elsewhere, because the cluster cannot tell
-whether its clients have relays. After a change of `nbd_tls`, a volume joins the new default group only at an open with TLS or without an active owner.
-A relay checks for the revocation of its URIs only at their address, so after that gateway's removal it stays until `relay remove`.
+**What remains.** A URI that was printed before its gateway failed needs `--failover-address` on a host that knows
+no other gateway. For a client of `relay add` or OpenStack, `node remove` still asks for `--force` unless the volume is open elsewhere: the cluster cannot tell
+that it has a relay. After a change of `nbd_tls`, a volume joins the new default group only at an open with TLS or without an active owner.
 
-**Cost.** The first three need format 5. After a removal, a host
+**Cost.** The first three need format 5. After a removal, or an attach while the gateway is down, a host
 with an older URI of the attachment gets a second relay.
 
-**Tests.** `test_uri_gateway.py`, and `test_device_gateways.py` for `device add`. `known_issues/test_gateway_of_uri.py` shows the plain URI.
+**Tests.** `test_uri_gateway.py`, and `test_device_gateways.py` for `device add`. `known_issues/test_gateway_of_uri.py` shows the older URI.

@@ -39,7 +39,8 @@ std::vector<ClientInfo> make_client_list(
                        .is_owner = message.is_owner(),
                        .is_waiting = message.is_waiting(),
                        .is_fenced = message.is_fenced(),
-                       .is_disconnected = message.is_disconnected()});
+                       .is_disconnected = message.is_disconnected(),
+                       .can_fail_over = message.can_fail_over()});
   }
   return clients;
 }

@@ -21,6 +21,7 @@ struct ClientInfo {
   bool is_waiting = false;
   bool is_fenced = false;
   bool is_disconnected = false;  // It is the owner, and a new client may take over.
+  bool can_fail_over = false;    // Its attach has given a relay the addresses of other gateways.
 };
 
 // Empty before format version 4.

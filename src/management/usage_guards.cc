@@ -8,6 +8,7 @@
 #include "management/statistics_client.h"
 #include "management/targets.h"
 #include "management/volumes.h"
+#include "protocol/gateway_group.h"
 
 namespace caldera::management {
 namespace {
@@ -93,6 +94,30 @@ std::set<std::string> list_removed_endpoints(const proto::Membership& membership
   return removed;
 }
 
+// Returns the gateways whose default group has a running member besides the nodes `names`.
+std::set<std::string> list_replaceable_gateways(const proto::Membership& membership,
+                                                const std::vector<std::string>& names) {
+  std::map<std::string, std::string> default_groups;  // By gateway.
+  std::set<std::string> remaining_groups;
+  for (const proto::Membership::Service& service : membership.services()) {
+    const proto::ServiceHeartbeatRequest& node = service.registration();
+    if (const std::string group = get_failover_group(node);
+        node.role() == proto::ServiceHeartbeatRequest::ROLE_GATEWAY && is_default_group(group)) {
+      default_groups[node.name()] = group;
+      if (service.is_up() && std::ranges::count(names, node.name()) == 0) {
+        remaining_groups.insert(group);
+      }
+    }
+  }
+  std::set<std::string> gateways;
+  for (const auto& [name, group] : default_groups) {
+    if (remaining_groups.contains(group)) {
+      gateways.insert(name);
+    }
+  }
+  return gateways;
+}
+
 }  // namespace
 
 Task<Status> check_no_writer_connected(Context context, std::vector<std::string> names) {
@@ -160,12 +185,17 @@ Task<Status> check_no_volume_attached(Context context, std::vector<std::string> 
     co_return Status();
   }
   CO_ASSIGN_OR_RETURN(const std::vector<VolumeInfo> volumes, co_await list_volumes(context));
+  const std::set<std::string> replaceable_gateways = list_replaceable_gateways(membership, names);
   std::vector<std::string> attachments;
   for (const VolumeInfo& volume : volumes) {
     // From format version 5, the next attach assigns a volume that has failed over a new gateway.
     const bool has_failed_over = context.cluster.get_format_version() >= kFormatVersion5 &&
                                  volume.holder && std::ranges::count(names, *volume.holder) == 0;
-    if (volume.gateway && endpoints.contains(*volume.gateway) && !has_failed_over) {
+    const bool can_fail_over = replaceable_gateways.contains(volume.gateway.value_or("")) &&
+                               !volume.clients.empty() &&
+                               std::ranges::all_of(volume.clients, &ClientInfo::can_fail_over);
+    if (volume.gateway && endpoints.contains(*volume.gateway) && !has_failed_over &&
+        !can_fail_over) {
       attachments.push_back(fmt::format("'{}' at {}", volume.name, *volume.gateway));
     }
   }

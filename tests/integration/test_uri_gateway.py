@@ -11,6 +11,7 @@ from harness.gateway_group import NBD_PORT, find_holder
 from harness.relay import get_relay, write_in_new_process
 from harness.scenarios import SMALL_CLUSTER, reconfigure_nodes
 from harness.waiting import TIMEOUT_SECONDS, wait_until
+from known_issues.test_gateway_of_uri import wait_until_down
 from test_default_failover import check_guest_is_served_by, start_guest
 from test_hypervisor_settings import attach_through_relay
 
@@ -51,6 +52,25 @@ def test_relay_without_credentials_uses_the_failover_addresses(cluster):
     assert "wrote" in write_as_new_domain(get_relay(cluster)["socket"])
 
 
+def test_plain_uri_names_a_running_gateway(cluster):
+    cluster.create_attached_volume("vm", MIB, "--gateway", "gateway-0")
+    cluster.kill_nodes("gateway-0")
+
+    assert "serial=" in add_relay(cluster.attach("vm")).stdout
+    assert "wrote" in write_as_new_domain(get_relay(cluster)["socket"])
+    assert cluster.run_json("volume", "info", "vm")["gateway"] == "gateway-0"
+
+
+def test_relay_learns_of_its_revocation_from_another_gateway(cluster):
+    cluster.run("volume", "create", "vm", "--size", MIB)
+    attach_through_relay(cluster, "vm", "--gateway", "gateway-0")
+    cluster.kill_nodes("gateway-0")
+
+    cluster.run("volume", "detach", "vm", "--force")
+
+    wait_until(lambda: not cluster.run_json("relay", "list"), "the relay removes itself")
+
+
 def test_domain_skips_a_revoked_uri_at_another_gateway(cluster):
     cluster.run("volume", "create", "vm", "--size", MIB)
     for _ in range(2):
@@ -76,12 +96,25 @@ def test_read_only_uri_never_becomes_that_of_the_domain(cluster):
     assert "wrote" in write_as_new_domain(socket_path)
 
 
+def test_only_a_client_without_a_relay_blocks_the_removal_of_its_gateway(cluster):
+    cluster.run("volume", "create", "vm", "--size", MIB)
+    relay_uri = attach_through_relay(cluster, "vm", "--gateway", "gateway-0")
+    cluster.attach("vm")
+    cluster.kill_nodes("gateway-0")
+    wait_until_down(cluster, "gateway-0")
+    assert "still attached" in cluster.run("node", "remove", "gateway-0", expected_status=1).stderr
+    cluster.run("volume", "detach", "vm", "--client", 1)
+
+    cluster.run("node", "remove", "gateway-0")
+
+    Client(relay_uri).write(0, b"data")
+
+
 def test_guest_migrates_after_the_removal_of_its_gateway(cluster, relay_directory):
     source = start_guest(cluster, relay_directory)
     cluster.kill_nodes("gateway-0")
     check_guest_is_served_by(cluster, source, "gateway-1")
-    wait_until(lambda: not next(node["up"] for node in cluster.run_json("node", "list")
-                                if node["name"] == "gateway-0"), "gateway-0 is down")
+    wait_until_down(cluster, "gateway-0")
 
     cluster.run("node", "remove", "gateway-0")
     cluster.run("volume", "move", "vm", "--gateway", "gateway-1")
@@ -113,3 +146,17 @@ def test_gateway_with_new_settings_leaves_the_volume_to_its_holder(cluster, rela
     assert reader.read(BLOCK_SIZE, 4) == b"data"
     check_guest_is_served_by(cluster, guest, "gateway-1")
     assert reader.read(BLOCK_SIZE, 4) == b"data"
+
+
+def test_guest_with_a_plaintext_uri_outlasts_the_change_to_tls(cluster, relay_directory):
+    guest = start_guest(cluster, relay_directory)
+    reconfigure_nodes(cluster, "gateway-0", nbd_tls="required")
+    check_guest_is_served_by(cluster, guest, "gateway-1")
+    reconfigure_nodes(cluster, "gateway-1", nbd_tls="required")
+    check_guest_is_served_by(cluster, guest, "gateway-0")
+    cluster.kill_nodes("gateway-0")
+    check_guest_is_served_by(cluster, guest, "gateway-1")
+
+    guest.disconnect()
+
+    check_guest_is_served_by(cluster, Client(attach_through_relay(cluster, "vm")), "gateway-1")

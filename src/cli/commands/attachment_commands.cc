@@ -74,12 +74,20 @@ void print_attachments(const GlobalOptions& options, const std::vector<Attachmen
   }
 }
 
+AttachOptions get_options_for_printing(const GlobalOptions& options, const Arguments& arguments) {
+  AttachOptions attach_options = arguments.attach;
+  attach_options.is_uri_only = !options.prints_json;
+  return attach_options;
+}
+
 Status attach_for_hypervisor(const GlobalOptions& options, const Arguments& arguments) {
   ASSIGN_OR_RETURN(const auto settings, HypervisorSettings::create(options, arguments.hypervisor));
   ASSIGN_OR_RETURN(const std::string authority_certificate, load_authority_certificate(options));
-  ASSIGN_OR_RETURN(const auto attachments,
-                   attach_from_this_host(options, management::attach_volumes, arguments.names,
-                                         arguments.attach));
+  AttachOptions attach_options = arguments.attach;
+  attach_options.has_relay = true;
+  ASSIGN_OR_RETURN(
+      const auto attachments,
+      attach_from_this_host(options, management::attach_volumes, arguments.names, attach_options));
   std::vector<HypervisorDisk> disks;
   disks.reserve(attachments.size());
   for (const Attachment& attachment : attachments) {
@@ -95,16 +103,16 @@ Status run_volume_attach(const GlobalOptions& options, const Arguments& argument
   }
   ASSIGN_OR_RETURN(const auto attachments,
                    attach_from_this_host(options, management::attach_volumes, arguments.names,
-                                         arguments.attach));
+                                         get_options_for_printing(options, arguments)));
   print_attachments(options, attachments);
   return {};
 }
 
 Status run_snapshot_attach(const GlobalOptions& options, const Arguments& arguments) {
   ASSIGN_OR_RETURN(const auto names, management::parse_snapshot_names(arguments.names));
-  ASSIGN_OR_RETURN(
-      const auto attachments,
-      attach_from_this_host(options, management::attach_snapshots, names, arguments.attach));
+  ASSIGN_OR_RETURN(const auto attachments,
+                   attach_from_this_host(options, management::attach_snapshots, names,
+                                         get_options_for_printing(options, arguments)));
   print_attachments(options, attachments);
   return {};
 }

@@ -168,8 +168,10 @@ Status run_map(const GlobalOptions& options, const Arguments& arguments) {
   // An earlier format cannot revoke a single client.
   RETURN_IF_ERROR(run_operation(options, management::require_active_format, kFormatVersion4,
                                 "a mapped device"));
+  management::AttachOptions attach_options = arguments.attach;
+  attach_options.has_relay = true;
   ASSIGN_OR_RETURN(const auto attachment,
-                   attach_volume_from_this_host(options, arguments.name, arguments.attach));
+                   attach_volume_from_this_host(options, arguments.name, attach_options));
   device.uri = attachment.uri;
   device.failover_addresses = attachment.failover_addresses;
   const Status status = ensure_and_print_device(options, device);

@@ -72,6 +72,7 @@ proto::shard_log::ClientsRecord encode_clients(const AttachmentClients& clients)
     item.set_host(client.host);
     item.set_is_read_only(client.is_read_only);
     item.set_attach_index(client.attach_index);
+    item.set_can_fail_over(client.can_fail_over);
   }
   if (clients.ownership.revision != 0) {
     *record.mutable_ownership() = to_proto(clients.ownership);
@@ -93,7 +94,8 @@ AttachmentClients decode_clients(const proto::shard_log::ClientsRecord& record) 
   }
   clients.key = {record.key(), ClientId(record.first_tagged())};
   for (const proto::shard_log::ClientsRecord::Client& item : record.listed()) {
-    clients.listed[ClientId(item.id())] = {item.host(), item.is_read_only(), item.attach_index()};
+    clients.listed[ClientId(item.id())] = {item.host(), item.is_read_only(), item.attach_index(),
+                                           item.can_fail_over()};
   }
   clients.ownership = from_proto(record.ownership());
   return clients;

@@ -21,6 +21,7 @@ struct AttachmentClients {
     std::string host;
     bool is_read_only = false;
     uint64_t attach_index = 0;  // The ShardState::request_index of its attach.
+    bool can_fail_over = false;
   };
 
   ClientId last;

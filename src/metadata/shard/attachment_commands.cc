@@ -59,7 +59,7 @@ Status add_client(const ShardState& state, const proto::AttachRequest& request,
     clients.last.value += is_later_client ? 1 : 0;
     clients.list_last_client(
         {request.host(), request.is_read_only() || !attachment.target.snapshot.empty(),
-         state.request_index},
+         state.request_index, state.format_version >= kFormatVersion5 && item.can_fail_over()},
         item.client_key().substr(0, kAttachmentSecretSize));
   }
   const ClientId client = is_later_client ? clients.last : ClientId();

@@ -18,6 +18,7 @@ void describe_clients(const AttachmentState& attachment,
     info.set_client(id.value);
     info.set_host(client.host);
     info.set_is_read_only(client.is_read_only);
+    info.set_can_fail_over(client.can_fail_over);
     info.set_is_owner(ownership.owner && ownership.owner->client == id);
     info.set_is_disconnected(info.is_owner() && ownership.min_takeover_client);
     info.set_is_waiting(std::ranges::count(ownership.waiters, id, &ClientInstance::client) != 0);

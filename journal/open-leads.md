@@ -29,7 +29,6 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - `attach_snapshots` passes no holder to `select_uri_gateway`, so after a change of `nbd_tls` a snapshot's new URI may name a gateway that cannot forward it.
 - Seen in 66 of 82 handovers to a waiting guest: the former owner's next write got `EIO` instead of `EPERM`. Probably `end_instance_writes` closed its connection, which made it a retry.
 - A dead guest's `ACQUIRE` in transit can take a free lock before its `RELEASE`, and fence a second, live destination.
-- A resent `RELEASE` of a fenced guest, or that of a reader which has closed earlier, can cancel a handover's reservation for its client.
 - If a gateway has stopped reading a direct owner's connection, a TCP timeout may count as a close, which lets a new attach take over.
 - A node without a replica of a forked group keeps the rollback mark until its own group has a leader, or it restarts.
 - In seed 66 on an unmerged branch, the groups kept waiting for one replaced replica although it was declared lost. All metadata nodes had run on old disks, one of which was damaged, and then on blank ones. The cause was not analyzed.

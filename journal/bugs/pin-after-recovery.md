@@ -6,9 +6,9 @@
 
 **Cause.** The reconciliation removes the directory's entry, and adds one from the shard's listing, which has no pins.
 
-**Fix.** From format version 5, the correction carries the pin of the removed entry with the same identifier. The move history needs no such
+**Fix.** From format version 5, the replicated state keeps the pin of a removed entry, as it keeps its group, until the identifier returns. The move history needs no such
 fix: only attempts with an idempotency key use it, and a recovery forgets all keys.
 
-**Limit.** A correction of more volumes than fit into one command loses the remaining pins if its leader fails between the commands.
+The first fix kept the pins in the leader's memory. A correction of over 1,024 volumes takes several commands, and lost them if its leader failed in between.
 
-**Test.** `MoveRecoveryTest.VolumeThatGetsItsFormerNameStaysPinned`.
+**Tests.** `VolumeThatGetsItsFormerNameStaysPinned` and `PinOutlastsALeaderChangeBetweenTheCorrections`.

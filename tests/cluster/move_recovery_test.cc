@@ -8,7 +8,9 @@
 #include "management/metadata_groups.h"
 #include "management/trash.h"
 #include "metadata/cluster/cluster_state.pb.h"
+#include "metadata/recovery/recovery_methods.h"
 #include "protocol/cluster_management_methods.h"
+#include "simulation/message_interceptor.h"
 
 namespace caldera::management {
 namespace {
@@ -55,6 +57,27 @@ class MoveRecoveryTest : public ShardMoveFixture {
     ASSERT_TRUE(run(nbd::Client::connect(get_client().get_runtime().network, volume_uri)));
     EXPECT_TRUE(write_block(connect(volume_uri), 0, 'z'));
     EXPECT_EQ(read_block(open_volume(), 0), make_block('z'));
+  }
+
+  // Replaces `backup`.
+  std::vector<std::string> list_pinned_names() {
+    back_up();
+    std::vector<std::string> names;
+    for (const std::string_view bytes : backup.pieces.front()) {
+      proto::ClusterCheckpointPiece piece;
+      EXPECT_TRUE(piece.ParseFromString(std::string(bytes)));
+      for (const auto& volume : piece.volumes()) {
+        if (volume.is_pinned()) {
+          names.push_back(volume.name());
+        }
+      }
+    }
+    return names;
+  }
+
+  static Task<> restart_after(Process& process, Duration delay) {
+    co_await sleep_for(delay);
+    process.restart();
   }
 
   static constexpr ShardId kThirdShard{3};
@@ -260,18 +283,35 @@ TEST_F(MoveRecoveryTest, VolumeThatGetsItsFormerNameStaysPinned) {
   back_up();
   execute(rename_volume, kVolume, "renamed");
   restore_group(destination);
+  EXPECT_THAT(list_pinned_names(), ElementsAre(kVolume));
+}
+
+// The first command removes the name "renamed", and only the second adds the former name.
+TEST_F(MoveRecoveryTest, PinOutlastsALeaderChangeBetweenTheCorrections) {
+  start_with_client();
+  execute(detach_volumes, {kVolume});
+  move_volume(destination);
   back_up();
-  std::vector<std::string> pinned_names;
-  for (const std::string_view bytes : backup.pieces.front()) {
-    proto::ClusterCheckpointPiece piece;
-    ASSERT_TRUE(piece.ParseFromString(std::string(bytes)));
-    for (const auto& volume : piece.volumes()) {
-      if (volume.is_pinned()) {
-        pinned_names.push_back(volume.name());
-      }
-    }
-  }
-  EXPECT_THAT(pinned_names, ElementsAre(kVolume));
+  execute(rename_volume, kVolume, "renamed");
+  std::vector<std::string> lost_names(1100);
+  std::ranges::generate(lost_names, [index = 0]() mutable { return fmt::format("z{}", index++); });
+  execute(create_volumes_in_shard, lost_names, kMiB, {.neighbor = "renamed"});
+  bool has_listed_links = false;
+  const simulation::MessageInterceptor interceptor(
+      *cluster,
+      [&](const simulation::InterceptedMessage& message) {
+        if (message.method_id == methods::kListLinks.id && !std::exchange(has_listed_links, true)) {
+          // The leader waits for a lease duration before its second command.
+          cluster->get_client().spawn(
+              restart_after(cluster->get_node(message.client_host).process, 300ms));
+        }
+        message.deliver();
+      },
+      /*includes_metadata_peers=*/true);
+
+  restore_group(destination);
+  ASSERT_TRUE(has_listed_links);
+  EXPECT_THAT(list_pinned_names(), ElementsAre(kVolume));
 }
 
 TEST_F(MoveRecoveryTest, OlderCopyInTheTrashIsListedAndDeleted) {

@@ -106,8 +106,9 @@ class ClusterCheckpoint final : public raft::Checkpoint {
                         [&](const auto& entry) {
                           Piece::Volume& volume = *piece.add_lost_members();
                           volume.mutable_location()->set_volume(entry.first.value);
-                          volume.set_group(entry.second.name);
-                          volume.set_group_index(entry.second.request_index);
+                          volume.set_group(entry.second.group.name);
+                          volume.set_group_index(entry.second.group.request_index);
+                          volume.set_is_pinned(entry.second.is_pinned);
                         }) ||
            take_records(trash_ages_, kRecordsPerPiece,
                         [&](const auto& entry) {
@@ -130,7 +131,7 @@ class ClusterCheckpoint final : public raft::Checkpoint {
   RemainingRecords<std::map<ServiceKey, proto::ServiceHeartbeatRequest>> services_{
       state_->nodes.get_services()};
   RemainingRecords<std::map<std::string, VolumeLocation>> volumes_{state_->directory.get_volumes()};
-  RemainingRecords<std::map<VolumeId, GroupMembership>> lost_members_{
+  RemainingRecords<std::map<VolumeId, LostVolume>> lost_members_{
       state_->directory.get_lost_members()};
   RemainingRecords<std::map<std::string, uint64_t>> trash_ages_{state_->trash_ages};
   RemainingRecords<std::map<std::string, proto::VolumeOperation>> operations_{

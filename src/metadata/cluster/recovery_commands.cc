@@ -66,9 +66,8 @@ Status reconcile_cluster(ClusterState& state, const proto::ReconcileCluster& com
                       command.generation());
   }
   for (const proto::ReconcileCluster::Volume& volume : command.volumes()) {
-    VolumeLocation location = from_proto(volume.location());
-    location.is_pinned = volume.is_pinned() && state.format_version >= kFormatVersion5;
-    state.directory.correct_volume(volume.name(), location, state.format_version);
+    state.directory.correct_volume(volume.name(), from_proto(volume.location()),
+                                   state.format_version);
   }
   if (state.format_version >= kFormatVersion5) {
     state.directory.reserve_identifiers(command.reserved_volume_count());

@@ -295,18 +295,14 @@ class Reconciliation {
       }
       locations[name] = {id, shard};
     }
-    // A volume keeps its group only if the removal of its old name precedes the new one.
+    // A volume keeps its group and pin only if the removal of its old name precedes the new one.
     std::vector<std::pair<std::string, VolumeLocation>> changes;
-    HashSet<uint64_t> pinned_volumes;
     for (const auto& [name, location] : context_.get_state().directory.get_volumes()) {
       if (locations.contains(name) && locations.at(name).volume == location.volume &&
           locations.at(name).shard == location.shard) {
         locations.erase(name);
       } else {
         changes.emplace_back(name, VolumeLocation());
-        if (location.is_pinned) {
-          pinned_volumes.insert(location.volume.value);
-        }
       }
     }
     changes.insert(changes.end(), locations.begin(), locations.end());
@@ -314,7 +310,6 @@ class Reconciliation {
       proto::ReconcileCluster::Volume& volume = *corrections_.add_volumes();
       volume.set_name(name);
       *volume.mutable_location() = to_proto(location);
-      volume.set_is_pinned(pinned_volumes.contains(location.volume.value));
       if (corrections_.volumes_size() == kBatchSize) {
         CO_RETURN_IF_ERROR(co_await commit_corrections());
       }

@@ -339,14 +339,16 @@ void VolumeDirectory::correct_volume(const std::string& name, VolumeLocation loc
                                      FormatVersion version) {
   CALDERA_ASSERT(locked_names_.empty());
   if (volumes_.contains(name)) {
-    if (version >= kFormatVersion3 && groups_.contains(name)) {
-      lost_members_[volumes_.at(name).volume] = get_group(name);
+    const bool keeps_pin = version >= kFormatVersion5 && volumes_.at(name).is_pinned;
+    if (keeps_pin || (version >= kFormatVersion3 && groups_.contains(name))) {
+      lost_members_[volumes_.at(name).volume] = {get_group(name), keeps_pin};
     }
     remove_volume(name);
   }
   if (location.volume != VolumeId()) {
     const auto member = lost_members_.extract(location.volume);
-    add_volume(name, location, member ? member.mapped() : GroupMembership());
+    location.is_pinned = member && member.mapped().is_pinned;
+    add_volume(name, location, member ? member.mapped().group : GroupMembership());
   }
 }
 
@@ -419,7 +421,8 @@ void VolumeDirectory::restore_piece(const proto::ClusterCheckpointPiece& piece) 
     add_volume(volume.name(), location, {volume.group(), volume.group_index()});
   }
   for (const auto& member : piece.lost_members()) {
-    lost_members_[VolumeId(member.location().volume())] = {member.group(), member.group_index()};
+    lost_members_[VolumeId(member.location().volume())] = {{member.group(), member.group_index()},
+                                                           member.is_pinned()};
   }
   for (const proto::VolumeOperation& operation : piece.operations()) {
     add_operation(operation);

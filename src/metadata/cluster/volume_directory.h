@@ -49,6 +49,12 @@ struct GroupMembership {
   uint64_t request_index = 0;  // Of the request that set the group.
 };
 
+// What a volume keeps while a recovery has removed its name.
+struct LostVolume {
+  GroupMembership group;
+  bool is_pinned = false;
+};
+
 proto::VolumeLocation to_proto(VolumeLocation location);
 VolumeLocation from_proto(const proto::VolumeLocation& message);
 
@@ -145,11 +151,13 @@ class VolumeDirectory {
   void start_generation(VolumeId last_volume);
 
   // Makes `name` refer to `location`, or removes it if that has volume 0. No name may be locked.
-  // From format version 3 on, a volume that this has removed returns to its group.
+  // From format version 3 on, a volume that this has removed returns to its group, and from
+  // version 5 on it keeps its pin.
   void correct_volume(const std::string& name, VolumeLocation location, FormatVersion version);
 
-  // The volumes that correct_volume() has removed from a group, until that group is set again.
-  const std::map<VolumeId, GroupMembership>& get_lost_members() const { return lost_members_; }
+  // The volumes that correct_volume() has removed, and that are pinned or were in a group which has
+  // not been set since.
+  const std::map<VolumeId, LostVolume>& get_lost_members() const { return lost_members_; }
 
   void save_header(proto::ClusterCheckpointPiece::Header& header) const;
   void restore_piece(const proto::ClusterCheckpointPiece& piece);
@@ -173,7 +181,7 @@ class VolumeDirectory {
   std::map<std::string, VolumeLocation> volumes_;
   std::map<std::string, GroupMembership> groups_;               // By volume name.
   std::map<std::string, std::set<std::string>> group_members_;  // The inverse of `groups_`.
-  std::map<VolumeId, GroupMembership> lost_members_;
+  std::map<VolumeId, LostVolume> lost_members_;
   std::map<std::string, proto::VolumeOperation> operations_;
   FifoTable<Outcome, &Outcome::request_id, kMaxOutcomeCount> outcomes_;
   uint64_t evicted_request_index_ = 0;  // The highest of the evicted outcomes.

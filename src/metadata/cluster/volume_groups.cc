@@ -39,8 +39,14 @@ Status VolumeDirectory::set_group(const proto::SetVolumeGroupRequest& request,
   for (const std::string& name : members) {
     leave_group(name);
   }
-  std::erase_if(lost_members_,
-                [&](const auto& entry) { return entry.second.name == request.name(); });
+  for (LostVolume& volume : std::views::values(lost_members_)) {
+    if (volume.group.name == request.name()) {
+      volume.group = {};
+    }
+  }
+  std::erase_if(lost_members_, [](const auto& entry) {
+    return entry.second.group.name.empty() && !entry.second.is_pinned;
+  });
   for (const std::string& name : request.volumes()) {
     join_group(name, {request.name(), request_index});
   }

@@ -269,6 +269,7 @@ proto::ReplicaReport HostedGroup::make_report() const {
     report.set_first_unapplied_command_index(description.confirmed_index() + 1);
     return report;
   }
+  report.set_max_confirmed_index(predict_confirmed_indexes().last_index);
   for (uint64_t index = applied_index_ + 1; index <= state.log.get_last_index(); ++index) {
     if (state.log.get_entry(index).get_type() == EntryType::kCommand) {
       report.set_first_unapplied_command_index(index);

@@ -138,6 +138,12 @@ bool has_elected_divergent_term(const ReplicaReport& replica, const ReplicaRepor
          });
 }
 
+bool proves_fork_on_old_disks(const ReplicaReport& holder, const ReplicaReport& fork) {
+  const std::optional<DivergentEntry> entry = find_divergent_entry(holder, fork);
+  return entry && fork.has_max_confirmed_index() && fork.max_confirmed_index() < entry->index &&
+         entry->index <= holder.max_confirmed_index() && has_elected_divergent_term(holder, fork);
+}
+
 bool supersedes_unconfirmed_fork(const ReplicaReport& other, const ReplicaReport& replica,
                                  const ConfirmedIndexes& indexes) {
   const std::optional<DivergentEntry> entry = find_divergent_entry(other, replica);

@@ -48,6 +48,10 @@ std::optional<DivergentEntry> find_divergent_entry(const proto::ReplicaReport& o
 bool has_elected_divergent_term(const proto::ReplicaReport& replica,
                                 const proto::ReplicaReport& leader);
 
+// Whether `fork` has served nothing since old disks elected it, and lacks a command of `holder`
+// that may have been acknowledged.
+bool proves_fork_on_old_disks(const proto::ReplicaReport& holder, const proto::ReplicaReport& fork);
+
 // Whether `other` contradicts only entries of `replica` that were never acknowledged, and Raft
 // would not let it overwrite them. `indexes` describe the log of `replica`.
 bool supersedes_unconfirmed_fork(const proto::ReplicaReport& other,

@@ -2,6 +2,9 @@
 #include <ranges>
 
 #include "cluster/metadata_loss_fixture.h"
+#include "management/attachments.h"
+#include "management/recovery/quorum_diagnosis.h"
+#include "management/recovery/recovery.h"
 #include "raft/methods.h"
 
 namespace caldera {
@@ -70,6 +73,15 @@ class ReturnedDisksTest : public MetadataLossFixture {
     EXPECT_EQ(read_block(connect(volume_uri), 0), make_block(value));
   }
 
+  void expect_block_after_forced_quorum(char value) {
+    expect_problem(Health::kUnavailable, "'caldera metadata force-quorum'");
+    const management::Context context = cluster->make_context();
+    const auto plan = run(management::plan_forced_quorum(context, nullptr));
+    ASSERT_TRUE(plan) << plan.error().message;
+    ASSERT_TRUE(run(management::execute_recovery(context, *plan)));
+    EXPECT_EQ(read_block(connect(attach_volume(kVolume)), 0), make_block(value));
+  }
+
   raft::proto::ReplicaReport load_shard_report(const simulation::Node& node) {
     raft::proto::HostReportRequest request;
     request.set_group(1);
@@ -126,6 +138,28 @@ TEST_P(LastWriteTest, SurvivesAReturnInStages) {
     run_for(10s);
   }
   expect_block('c');
+}
+
+// After 20 ms, the returned disk has the write, but not yet its commit index.
+TEST_P(LastWriteTest, SurvivesAForcedQuorumIfOneCurrentDiskReturns) {
+  mount_disks(fork_without_last_write(GetParam() * 1ms), 1);
+  run_for(40s);
+  expect_block_after_forced_quorum('c');
+}
+
+// The fork needs the current disks, which ignore it, and are too few to replace it.
+TEST_P(LastWriteTest, SurvivesThreeCurrentDisksBesideABlankOne) {
+  Images images = fork_without_last_write(GetParam() * 1ms);
+  images[kQuorumSize - 1] = make_blank_images().front();
+  mount_disks(images, kQuorumSize);
+  run_for(40s);
+
+  // The groups that were idle only wait for the blank disk.
+  const Address address = get_process(NodeRole::kMetadata, kQuorumSize - 1).get_address();
+  ASSERT_TRUE(
+      run(management::declare_replicas_lost(cluster->make_context(), {format_address(address)})));
+  run_for(40s);
+  expect_block_after_forced_quorum('c');
 }
 
 // The reports of the other voters do not reach a returned replica in time.

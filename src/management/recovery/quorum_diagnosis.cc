@@ -130,7 +130,8 @@ GroupCondition assess_group(const ReplicaSurvey& survey, const ReplicaReport& ca
   for (const auto& [address, host] : survey.hosts) {
     if (const ReplicaReport* replica = survey.find_replica(address, candidate.group())) {
       condition.conflict = std::max(condition.conflict, replica->conflict());
-      if (condition.conflict.empty() && is_forked(*replica, candidate)) {
+      if (condition.conflict.empty() &&
+          (is_forked(*replica, candidate) || survey.is_fork_on_old_disks(*replica))) {
         condition.conflict = fmt::format("{} holds another history", address);
       }
       lacks_committed_entry |=

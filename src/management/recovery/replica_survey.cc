@@ -1,6 +1,7 @@
 #include "management/recovery/replica_survey.h"
 
 #include <set>
+#include <tuple>
 
 #include "raft/generation.h"
 #include "raft/methods.h"
@@ -101,9 +102,17 @@ bool ReplicaSurvey::holds_confirmed_entries(const ReplicaReport& replica) const 
   });
 }
 
+bool ReplicaSurvey::is_fork_on_old_disks(const ReplicaReport& replica) const {
+  return std::ranges::any_of(hosts, [&](const auto& host) {
+    const ReplicaReport* other = find_replica(host.first, replica.group());
+    return other != nullptr && raft::proves_fork_on_old_disks(*other, replica);
+  });
+}
+
 std::map<uint32_t, const ReplicaReport*> ReplicaSurvey::find_newest_replicas() const {
   const auto get_rank = [this](const ReplicaReport* replica) {
-    return std::pair(holds_confirmed_entries(*replica), get_log_position(replica));
+    return std::tuple(holds_confirmed_entries(*replica), !is_fork_on_old_disks(*replica),
+                      get_log_position(replica));
   };
   std::map<uint32_t, const ReplicaReport*> replicas;
   for (const auto& [address, host] : hosts) {

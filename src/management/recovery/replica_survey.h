@@ -30,8 +30,12 @@ struct ReplicaSurvey {
   // Whether `replica` holds the confirmed entries of all others, except earlier generations.
   bool holds_confirmed_entries(const raft::proto::ReplicaReport& replica) const;
 
+  // Whether raft::proves_fork_on_old_disks() holds for `replica` and any other one.
+  bool is_fork_on_old_disks(const raft::proto::ReplicaReport& replica) const;
+
   // Returns the replica with the newest log of each group that has a non-empty one. It prefers
-  // those that hold the confirmed entries, because a forked history can have the highest term.
+  // those that hold the confirmed entries, and then those that are no fork on old disks, because a
+  // fork can have the highest term.
   std::map<uint32_t, const raft::proto::ReplicaReport*> find_newest_replicas() const;
 };
 

@@ -272,6 +272,33 @@ TEST_F(RollbackWitnessesTest, ADiscardWaitsForFourWitnesses) {
   EXPECT_EQ(read_block(connect(attach_volume(kVolume)), 0), make_block(0));
 }
 
+// A read of the zeros would be undone, unnoticed, by a rollback of all metadata disks.
+TEST_F(RollbackWitnessesTest, AnOpenAfterAnUnwitnessedDiscardWaitsForFourWitnesses) {
+  start_cluster();
+  nbd::Client& client = connect(volume_uri);
+  ASSERT_TRUE(write_block(client, 0, 'a'));
+  for (simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
+    node->process.crash();
+  }
+  start_request(client, nbd::Command::kWriteZeroes, 0, kBlockSize);
+  run_for(10s);
+  restart_nodes(NodeRole::kGateway);
+  run_for(2s);
+
+  Process& process = cluster->get_client();
+  auto& connection = process.create<std::optional<Result<std::unique_ptr<nbd::Client>>>>();
+  process.spawn(
+      store_result(nbd::Client::connect(process.get_runtime().network, volume_uri), connection));
+  run_for(30s);
+  if (connection && *connection) {
+    const Reply& reply = start_request(***connection, nbd::Command::kRead, 0, kBlockSize);
+    run_for(30s);
+    EXPECT_FALSE(reply);
+  }
+  restart_nodes(NodeRole::kStorage);
+  EXPECT_EQ(read_block(connect(volume_uri), 0), make_block(0));
+}
+
 TEST_F(RollbackWitnessesTest, LeadershipStaysIfTheWitnessesHaveFailed) {
   start_cluster();
   nbd::Client& client = connect(volume_uri);

@@ -63,6 +63,33 @@ the last term in one step. `-DSHRINK_QUORUM` is the rule of 0.3.0, and `-DREPLAC
 counterexamples. `ThreeOldDisksFromATimeOfVacanciesCauseNoFork` runs 7 replicas, and fails with the old rule. The
 simulation has the fault `old_metadata_disks_from_vacancy`.
 
+## A second attempt: a mark on the storage nodes
+
+Three members are cut off for 25 s, the partition heals, and two voters die. Each row is one run on real processes.
+
+| From the healing to the deaths | 0.3.0 | 0.5.0 |
+|---|---|---|
+| 0 s | Waits | Waits, and the printed `declare-lost` restores the groups |
+| 1 s | Serves | Serves |
+| 3 s | Not run | Serves |
+
+So this case is no regression. The replicas alone cannot solve it, but the storage nodes could tell the two runs of [the conflict](#the-conflict) apart. Before a majority of the
+members continues without 4 voters, it would store a mark on them. A recovery election would read the mark first, and then wait for the vacated members too.
+The commit "Model a mark on the storage nodes that voids the vacancies" has the model.
+
+| Version | Result |
+|---|---|
+| Only the surviving voters must not have restarted | Two leaders in one term. Two such elections can share nothing but vacated members on old disks. |
+| No participant may have restarted | A lost entry. A vacated member grants a recovery's vote although it holds newer entries. |
+| After the mark, any newer log also blocks a recovery | Passes, in 5.5 million states. |
+| The same, but a recovery can miss the mark | Two leaders in one term. |
+
+The design was rejected for two reasons:
+
+- It helps only after a partition. A member that was down has restarted, and cannot take part.
+- No recovery may miss the mark. Today it serves with 8 storage hosts, and in a large cluster all 8 may be on old disks within the fault model, which allows 3 in each
+  stripe. Asking all but 3 hosts instead would stop the recovery after the loss of a rack, the usual cause of three vacancies. Either way narrows a promise.
+
 ## Limits
 
 The members that were out could be healthy: [a leader with cut links vacated them](bugs/cut-leader-vacates-members.md).

@@ -41,3 +41,17 @@ On real processes, a read and a write completed 44, 58 and 54 ms after a restart
 lease of 1 s, `bench/features --parts clones` failed 1,000 volumes over in 1.69 s, on 9 cores that also ran its
 1,000 client threads, so the lease was shortened again. It then took 1.54 s, of which the same clients need
 0.86 s for a planned move.
+
+## The wait after a stall of the shard
+
+A shard that has stalled for longer than a lease cannot tell a dead holder from one whose renewal is about to arrive, so it waits 400 ms more. An attempt shortened that
+grace period, in the simulator. The last column pauses the holder with the metadata nodes, as on a shared machine, and resumes it 30, 100, 200 or 300 ms after them.
+
+| Grace period | Takeover from a dead holder | A running holder loses its connections |
+|---|---|---|
+| 400 ms | 560 ms | Never |
+| 150 ms | 308 ms | Not run |
+| 50 ms | 208 ms | At 200 and 300 ms |
+| 0 | 159 ms | Even without a pause of its own |
+
+The test's bound of 250 ms needs under 100 ms. That would trade 0.35 s after two faults for I/O errors of direct clients after one, so the period stays.

@@ -31,7 +31,6 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - A dead guest's `ACQUIRE` in transit can take a free lock before its `RELEASE`, and fence a second, live destination.
 - If a gateway has stopped reading a direct owner's connection, a TCP timeout may count as a close, which lets a new attach take over.
 - A node without a replica of a forked group keeps the rollback mark until its own group has a leader, or it restarts.
-- In seed 66 on an unmerged branch, the groups kept waiting for one replaced replica although it was declared lost. All metadata nodes had run on old disks, one of which was damaged, and then on blank ones. The cause was not analyzed.
 - In seed 224 at 04a1358b, repair kept selecting a node that the only running worker could not reach.
 - A shard leader with a frozen view may keep refusing commits on a disk that has returned. A slow storage node in a metadata outage of
   over 20 s ends the leases of the waiting commits.

@@ -11,6 +11,9 @@ entries, so the group halts when they meet, and needs an operator. Without the c
 fence the witnesses before the election, so that a second proof fails.
 
 - They narrow one promise: with fewer than 4 storage hosts up and a metadata node down, discards and management changes wait.
+- The fence would not remove a second narrowing. A [similar model](fixed-quorum.md#a-second-attempt-a-mark-on-the-storage-nodes) forks once an election can miss the storage nodes' evidence, so one old metadata
+  disk and a partition would no longer be safe beside old storage disks. The fence itself was not modelled.
+- They cannot help an upgrade from 0.1.0 with a dead metadata node. That release records no vacancy and stores no position, so no running disk shows whether the dead node holds the only current log.
 - They include a fix that may apply without them. A running gateway could halt a shard by naming a commit that the witnesses were about to replay.
 
 ## Coding on a gateway's senders

@@ -15,3 +15,7 @@
 
 Reads still wait for the end of the handover under a shard leader of 0.2.0, which cannot confirm the attachment. They also wait if
 a commit was applied whose answer the gateway never got, because only an open waits for its witnesses. A new connection waits too.
+
+An attempt let an open wait only for the witnesses that are up, so that a volume opens with under 4 storage hosts. No existing test of the witnesses failed. But the gateway then returned
+zeros for a discard that no witness had stored, which a rollback of the metadata would undo unnoticed. `AnOpenAfterAnUnwitnessedDiscardWaitsForFourWitnesses` shows that, and
+the wait stays. With so few hosts, only blocks without stored data could be read anyway.

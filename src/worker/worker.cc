@@ -56,6 +56,14 @@ uint32_t count_slot_units(const proto::Job& job) {
   return std::min<uint64_t>(block_count / kBlocksPerUnit + 1, kUnitsPerSlot);
 }
 
+// So does the repair of a small chunk.
+constexpr uint32_t kUnitsPerRepairSlot = 4;
+constexpr uint32_t kBlocksPerRepairUnit = kMiB / kBlockSize;
+
+uint32_t count_repair_units(const proto::RepairJob& job) {
+  return std::min(job.chunk().block_count() / kBlocksPerRepairUnit + 1, kUnitsPerRepairSlot);
+}
+
 class Worker final : public JobExecutor {
  public:
   Worker(Runtime runtime, WorkerOptions options)
@@ -81,7 +89,9 @@ class Worker final : public JobExecutor {
   bool accepts_map_job() const override {
     return map_unit_count_ < options_.max_job_count * kUnitsPerSlot;
   }
-  bool accepts_repair() const override { return repair_count_ < options_.max_repair_count; }
+  bool accepts_repair() const override {
+    return repair_unit_count_ < options_.max_repair_count * kUnitsPerRepairSlot;
+  }
   WaitQueue& get_events() override { return events_; }
 
   Task<Status> execute_job(Session& session, const proto::Job& job) override {
@@ -92,12 +102,13 @@ class Worker final : public JobExecutor {
       flatten_slot = co_await flatten_slots_.acquire();
     }
     // Several shards may answer polls for the same free slot, so a job may still have to wait.
-    const uint32_t unit_count = job.has_repair() ? 1 : count_slot_units(job);
-    uint32_t& total_count = job.has_repair() ? repair_count_ : map_unit_count_;
+    const uint32_t unit_count =
+        job.has_repair() ? count_repair_units(job.repair()) : count_slot_units(job);
+    uint32_t& total_count = job.has_repair() ? repair_unit_count_ : map_unit_count_;
     total_count += unit_count;
     const ScopeExit decrement([&] { total_count -= unit_count; });
     const auto slot =
-        co_await (job.has_repair() ? repair_slots_ : map_job_units_).acquire(unit_count);
+        co_await (job.has_repair() ? repair_units_ : map_job_units_).acquire(unit_count);
     const Instant start_time = get_time();
     const Status status = co_await run_job(session, job);
     get_stage(job).add(get_time() - start_time);
@@ -233,9 +244,9 @@ class Worker final : public JobExecutor {
   ObjectIo io_{cluster_};
   Semaphore map_job_units_{uint64_t{options_.max_job_count} * kUnitsPerSlot};
   Semaphore flatten_slots_{divide_round_up(options_.max_job_count, 2U)};
-  Semaphore repair_slots_{options_.max_repair_count};
+  Semaphore repair_units_{uint64_t{options_.max_repair_count} * kUnitsPerRepairSlot};
   uint32_t map_unit_count_ = 0;  // Of the jobs that run, or wait for a slot.
-  uint32_t repair_count_ = 0;
+  uint32_t repair_unit_count_ = 0;
   Instant next_repair_time_ = Instant::min();
   std::map<std::pair<ShardId, MapId>, BlockInterval> unreadable_blocks_;  // Of failed flattenings.
   WaitQueue events_;

@@ -19,8 +19,8 @@ struct WorkerOptions {
 
   // The jobs that run at once, over all shards. Each holds a few chunks in memory. Up to 8 small
   // compactions count as one.
-  uint32_t max_job_count = 8;  // Compactions, destages and flattenings.
-  uint32_t max_repair_count = 16;
+  uint32_t max_job_count = 8;      // Compactions, destages and flattenings.
+  uint32_t max_repair_count = 16;  // Up to 4 small repairs count as one.
   // Limits the fragment bytes that this worker rebuilds. It reads 8 times as many.
   uint64_t repair_bytes_per_second = 256 * kMiB;
   Duration heartbeat_interval = 1s;

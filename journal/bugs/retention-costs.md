@@ -17,5 +17,9 @@ disks after 40 s instead.
 fragments on confirmed disks survives the return without its other sources, so a drain could finish, and dead blocks could go. But after the return it
 would tolerate no failure, where an intact source tolerates three. It also needs confirmed disks, which the worst case lacks.
 
+**Writes cannot be kept going.** While its blocks live, a source from before the exchanges is the only copy that the returning originals can complete. Cleaning moves nearly every block, so
+a cluster that is over half full must either refuse writes or delete such a source. **A drain could move the sources**, but a segment's fragment has no second name, and the records of
+all chunks and shards that inherit the source would have to change together. That was not tried. `DrainFinishesBeforeDisksAreConfirmed` and `DrainFinishesBesideCopiesForDegradedSources` show the waits.
+
 **What remains.** A disk that returns after most of its fragments were rebuilt looks like a stale file below a mount point,
 and stays unconfirmed. Recent replacements also [reduce the writable space](writable-bytes-after-replacements.md).

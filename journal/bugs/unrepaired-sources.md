@@ -51,4 +51,4 @@ although the chunk itself had been repaired after each failure.
 | The record of a copy replaced the placement of a pending repair, which could then lose its sources before its commit. | A request without a pending edit keeps the recorded placement. | `AddedSourceDoesNotHideAPendingRepair` |
 
 **What remains.** Eight old copies without a failure get no copies, so a source is lost if only four of their originals return. Nothing is copied if no confirmed disk has space. A damaged fragment of a source is not noticed while its node runs. Originals that return after 7 days
-[cannot be covered with finite space](../losses-beyond-the-fault-model.md).
+[cannot be covered with finite space](../losses-beyond-the-fault-model.md), as `ChunksSurviveALateReturnOfTheOriginalDisks` shows.

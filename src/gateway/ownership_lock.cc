@@ -77,6 +77,9 @@ void OwnershipLock::record_hangup(Connection& connection) {
   if (!can_release(connection)) {
     return;
   }
+  if (connection.has_requested_write) {
+    closed_writers_.insert(connection.instance);
+  }
   // Each handshake refreshes the description, so a later client has never connected.
   const auto& clients = volume_.get_description().clients();
   const ClientId last_client =
@@ -170,6 +173,7 @@ Task<Status> OwnershipLock::acquire_ownership(ConnectionPointer connection, bool
                                               nbd::LivenessCheck check_liveness) {
   if (is_exclusive()) {
     connection->has_requested_write = true;
+    closed_writers_.erase(connection->instance);
     CO_RETURN_IF_ERROR(
         co_await wait_for_ownership(connection, has_data, std::move(check_liveness)));
     if (std::exchange(writer_serial_, connection->serial) != connection->serial) {
@@ -233,7 +237,7 @@ std::optional<Verdict> OwnershipLock::record_write(Ownership& ownership, Connect
   const std::optional<ClientInstance> owner = ownership.owner;
   Ownership next = ownership;
   const Verdict verdict =
-      next.record_write(writer, is_rival_connected(ownership, writer), has_data);
+      next.record_write(writer, may_rival_be_running(ownership, writer), has_data);
   if (verdict == Verdict::kAccepted) {
     next.is_owner_inherited = is_inherited_guest(connection);
     connection.has_unstored_host = !volume_.get_description().has_guest_registry();
@@ -269,7 +273,13 @@ Verdict OwnershipLock::wait_for_other_host(Connection& connection) {
   return Verdict::kWaiting;
 }
 
-bool OwnershipLock::is_rival_connected(const Ownership& ownership, ClientInstance writer) const {
+bool OwnershipLock::may_rival_be_running(const Ownership& ownership, ClientInstance writer) const {
+  const auto may_resend_write = [&](ClientInstance waiter) {
+    return waiter.is_direct() && !closed_writers_.contains(waiter);
+  };
+  if (ownership.is_contested && std::ranges::any_of(ownership.waiters, may_resend_write)) {
+    return true;
+  }
   const std::optional<ClientInstance> owner = ownership.owner;
   return std::ranges::any_of(connections_, [&](const Connection& other) {
     if (other.write_error) {

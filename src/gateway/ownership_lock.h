@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "gateway/volume.h"
 #include "nbd/block_device.h"
@@ -118,7 +119,7 @@ class OwnershipLock {
   // Returns nothing, and changes nothing, if only a liveness check is missing for kAccepted.
   std::optional<Ownership::Verdict> record_write(Ownership& ownership, Connection& connection,
                                                  bool has_data);
-  bool is_rival_connected(const Ownership& ownership, ClientInstance writer) const;
+  bool may_rival_be_running(const Ownership& ownership, ClientInstance writer) const;
   bool is_of_other_host(const Connection& connection) const;
   Ownership::Verdict wait_for_other_host(Connection& connection);
   bool must_register(const Connection& connection) const;
@@ -134,6 +135,9 @@ class OwnershipLock {
 
   Volume& volume_;
   IntrusiveList<Connection> connections_;
+  // The direct instances whose peer has closed the connection of their last write. A waiter that
+  // merely lacks a connection may be about to resend its write.
+  std::set<ClientInstance> closed_writers_;
   ClientId last_connected_client_;
   uint64_t last_serial_ = 0;
   uint64_t disconnect_count_ = 0;

@@ -12,6 +12,7 @@
 //   NO_RELEASE_FENCE           a release does not end the writes of the instance's connections
 //   NO_OWNER_RECONNECTION      a new waiter does not close the connections of a relay that owns
 //   NO_LIVENESS_CHECK          a dead guest's delayed write is accepted after a later write
+//   NO_HANGUP_CHECK            a guest takes a contested lock if a direct waiter has no connection
 //
 // Two guests with relays and one direct client write one block through one gateway. Each instance
 // has its own client, and at most one unanswered request. A copy of a request may stay in transit
@@ -74,9 +75,16 @@ byte superseded;  // A write has been applied since it was abandoned.
 #define GET_CONTENDERS(other) (IS_ACTIVE(other) -> BIT(SELF) | BIT(other) : 0)
 #define IS_AWAITED(connection) (connection == NEWEST(SELF) && HAS(running, SELF))
 
-// It is the only guest, and the direct waiter has no connection.
+#ifdef NO_HANGUP_CHECK
+#define HAS_DIRECT_WAITER_CLOSED true
+#else
+// The gateway may have seen the close of a direct waiter that has exited.
+#define HAS_DIRECT_WAITER_CLOSED (!HAS(waiters & running, 2))
+#endif
+
+// It is the only guest, and the direct waiter has closed its connection.
 #define MAY_TAKE_CONTESTED_LOCK \
-  ((waiters & GUESTS) == BIT(SELF) && (requests & CONNECTIONS(2)) == 0)
+  ((waiters & GUESTS) == BIT(SELF) && (requests & CONNECTIONS(2)) == 0 && HAS_DIRECT_WAITER_CLOSED)
 
 #ifdef NO_LIVENESS_CHECK
 #define FAILS_LIVENESS_CHECK(connection) false
@@ -141,6 +149,7 @@ inline add_waiter() {
 }
 
 inline accept_request(connection) {
+  assert(!is_contested || (waiters & running & ~BIT(SELF)) == 0);  // No other guest still runs.
   owner = SELF;
   is_contested = false;
   REMOVE(waiters, SELF);

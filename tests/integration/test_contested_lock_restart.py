@@ -5,7 +5,6 @@ from urllib.parse import urlsplit
 import pytest
 
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.relay import (attach_for_qemu, begin_write, has_output, read_output, run_guest,
                            write_pattern)
 from harness.scenarios import SMALL_CLUSTER
@@ -14,9 +13,7 @@ from harness.waiting import wait_until
 RECONNECT_SECONDS = 5  # A relay reconnects within it.
 
 
-@pytest.mark.parametrize("restarts_gateway", [
-    False,
-    pytest.param(True, marks=expect_failure("a direct waiter without a connection is no rival"))])
+@pytest.mark.parametrize("restarts_gateway", [False, True])
 def test_duplicate_waits_beside_a_direct_destination(start_cluster, restarts_gateway):
     cluster = start_cluster(**SMALL_CLUSTER)
     cluster.run("volume", "create", "vm", "--size", MIB)
@@ -37,6 +34,6 @@ def test_duplicate_waits_beside_a_direct_destination(start_cluster, restarts_gat
         if restarts_gateway:
             cluster.restart_gateways()
 
-        if has_output(duplicate, RECONNECT_SECONDS):
-            check_promise(False, f"the duplicate got {read_output(duplicate)!r}, and the "
-                          f"destination {read_output(destination)!r}")
+        assert not has_output(duplicate, RECONNECT_SECONDS), read_output(duplicate)
+        duplicate.kill()
+        assert "wrote" in read_output(destination)

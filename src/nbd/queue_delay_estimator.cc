@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kMinTargetLatency = 10ms;
 constexpr double kTargetLatencyRatio = 1.25;
 constexpr int kExtensionFactor = 2;  // For the latency above that target.
+// The mean expires this long after the last write, which may have waited for an outage.
+constexpr Duration kMeanLifetime = 2s;
 
 // A probe has rounds of this many writes, or fewer if they are rare, until the latency stops
 // falling.
@@ -23,6 +25,9 @@ constexpr int kProbeIntervalFactor = 8;
 
 void QueueDelayEstimator::record_write(Instant start_time, Instant now) {
   const Duration latency = now - start_time;
+  if (start_time >= std::exchange(mean_expiry_time_, now + kMeanLifetime)) {
+    mean_latency_ = Duration::zero();
+  }
   mean_latency_ += (latency - mean_latency_) / 8;
   if (now >= probe_end_time_) {
     if (now >= next_probe_time_ && mean_latency_ > kMinTargetLatency) {
@@ -61,6 +66,9 @@ void QueueDelayEstimator::start_round(Instant now) {
 Duration QueueDelayEstimator::get_timeout_extension(Instant now) const {
   if (now < probe_end_time_) {
     return kMaxRoundDuration;
+  }
+  if (now >= mean_expiry_time_) {
+    return Duration::zero();
   }
   const Duration target = std::max(
       kMinTargetLatency, std::chrono::duration_cast<Duration>(kTargetLatencyRatio * base_latency_));

@@ -20,6 +20,7 @@ class QueueDelayEstimator {
   void start_round(Instant now);
 
   Duration mean_latency_{};
+  Instant mean_expiry_time_ = Instant::min();
   Duration base_latency_{};  // The mean of the last round's samples.
   Instant next_probe_time_ = Instant::min();
   Instant probe_start_time_;

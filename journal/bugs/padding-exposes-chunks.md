@@ -1,4 +1,4 @@
-# The padding of small chunks exposes data on unequal racks (open)
+# The padding of small chunks exposed data on unequal racks
 
 **Found by** a model that filled unequal racks on real processes.
 
@@ -12,6 +12,7 @@ The padding also takes the reserve for repair. 14 hosts of 1 GiB were filled to 
 **Cause.** A row has a checksum, and a fragment takes whole pages, so one of 32 KiB takes 36 KiB. The live bytes count only blocks. The small rack is therefore full
 while `HostSpaces::can_keep_rack_limit` still holds: placement gives up the limit, and the gateway throttles as in a full cluster.
 
-**Fix.** None was tried. A candidate is to include the padding in the live bytes.
+**Fix.** Below the low watermark, compaction coalesces chunks below 640 KiB, so at most 5% of padding remains. Writes
+[wait for that](uncounted-garbage-drops-rack-limit.md). Counting the padding as live was rejected on paper: it would end the rack limit at the same fill.
 
-**Test.** `tests/integration/known_issues/test_chunk_padding.py`, an expected failure.
+**Test.** `test_chunk_padding.py`.

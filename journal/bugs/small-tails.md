@@ -11,9 +11,12 @@ tails, and writes of data wait as on a full cluster.
 
 **Test.** `SpaceTest.ReplacedDiskIsRebuiltInAFullClusterWithManySmallTails`.
 
-**Cost.** Such a cluster gives `ENOSPC` sooner, by the space that it could not keep anyway. Gateways do not know each other's sums,
-so the bug remains with several (`SmallTailsOfManyGatewaysLeaveTheReserveForRepair`). With 400 tails on 1, 2, 3 and 8 simulated gateways,
-0, 26, 292 and 270 chunks were degraded after a minute.
+**Cost.** Such a cluster gives `ENOSPC` sooner, by the space that it could not keep anyway.
+
+**Several gateways** do not know each other's sums. With 400 tails on 1, 2, 3 and 8 simulated gateways, 0, 26, 292 and 270 chunks were degraded after
+a minute. Each now destages its tails once their growth exceeds half of an equal share of the available space (`SmallTailsTest`). That is too late only if
+the last space fills within the view's lag, as in that test's expected failure. A fixed share of the reserve would need no view, but was rejected on paper:
+beyond about 680 small tails on 14 large disks, every single block would become a chunk at once.
 
 **Open.** The chunk still takes 88 KiB (`test_small_tails_take_little_space`). These were compared on paper:
 

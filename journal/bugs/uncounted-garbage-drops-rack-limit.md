@@ -1,15 +1,42 @@
-# Large overwrites on unequal racks lose the tolerance of a rack (open)
+# Overwrites on unequal racks lost the tolerance of a rack
 
 **Found by** a model testing [the fix for unequal racks](unequal-racks.md).
 
 **Symptom.** Racks of 12, 3, 3, 3 and 3 nodes, or of 5, 5, 5 and 2, had disks of 128 MiB, and 8 volumes held 75% of `writable_bytes`. After about 30 s
 of 1 MiB overwrites at 8 to 10 MiB/s, the free share rose from 3% to 31%. For 30 to 40 s, every new chunk then had over 3 fragments in one rack:
-95 to 146 chunks. Without the large rack, 72 to 111 MiB were unreadable. Equal racks exposed no chunk, and 64 KiB writes did not raise the free share.
+95 to 146 chunks. Without the large rack, 72 to 111 MiB were unreadable. Small overwrites near the racks' capacity exposed 6 to 193 chunks.
 
-**Cause.** Blocks that undestaged chunk entries have replaced count as live: up to 64 MiB for each volume (`kMaxExtentBlockCount`), for up to 10 minutes.
-At 95% of the racks' capacity, `HostSpaces::can_keep_rack_limit` becomes false, and space is counted by hosts alone. Nothing then cleans or destages,
-because no write gets `kNoSpace`. This needs less spare space in the racks than 64 MiB for each written volume.
+**Causes.**
 
-**Fix.** None was tried. A candidate is to destage chunk entries early once the used space exceeds about 85% of the racks' capacity.
+1. The rack limit ended once the live bytes passed 95% of the racks' capacity. They are an upper bound: a replaced block counts as live until its
+   replacement is destaged and its range is counted. Space was then counted by hosts alone, so nothing cleaned or destaged.
+2. A placement took a fourth node of a rack whenever the others were full for a moment. So did the replacement of a rejected fragment.
 
-**Test.** `tests/integration/known_issues/test_uncounted_garbage.py`, an expected failure.
+**Fix.**
+
+- The limit ends only if a lower bound passes 95%: the live bytes without those that were written since the last count (`uncounted_bytes`).
+  While the two bounds disagree, shards count all garbage. Discards do not lower the bound, or a trim of unmapped blocks would bring the limit back.
+- A gateway's writes and destages get `kNoSpace` instead of a fourth node in place of a full one, and wait as on a full cluster. Where a write would
+  then fail, the gateway gives up the limit until space has returned. Rebalancing and spreading fail instead of exposing a chunk.
+- Gateways [destage earlier](undestaged-garbage.md).
+
+Saturating overwrites of 70% of the data, on 24 simulated disks of 32 MiB. Each cell has the most exposed chunks and segments, and the load's duration:
+
+| Data, of `writable_bytes` | Writes | Before | Lower bound, and writes wait | Also destages and replacements |
+|---|---|---|---|---|
+| 75% | 1 MiB | 90, 1 s | 1, 2 s | 0, 2 s |
+| 90% | 1 MiB | 112, 4 s | 1, 22 s | 0, 22 s |
+| 75% | 16 KiB | 191, 2 s | 29, 10 s | 0, 11 s |
+| 90% | 16 KiB | 154, 13 s | 40, 37 s | 26, 34 s |
+
+Five more seeds gave 0 in the first three rows, and 12 to 28 in the last.
+
+**Cost.** Overwrites get the rate of cleaning, and the longest took 8 s. Without workers, writes wait for 60 to 90 s before they exceed the limit.
+
+**Open.** In the last row, compaction finds its reserve in the smaller racks used up, and exceeds the limit. Making it wait was rejected on paper:
+data that once exceeded the racks leaves them without that reserve, and cleaning could then never free them.
+
+**The report of "0 MiB writable" at 31% free.** These racks cannot use 31% of their disks, so the figure is true once the smaller ones are full. Writes then
+continued only by exposing chunks, and now wait.
+
+**Tests.** `test_uncounted_garbage.py`, `RackLimitWorkloadTest`, and `RackLimitTest`, which has the expected failure.

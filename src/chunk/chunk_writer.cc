@@ -82,6 +82,9 @@ class ChunkWriter::Upload {
     return nodes_.choose_replacement(output_.chunk.placement, index, space_class_, failed_nodes_);
   }
 
+  // The upload then fails instead of exposing the chunk in order to avoid a full node.
+  void set_optional() { is_optional_ = true; }
+
   void omit_fragment(uint32_t index) { fragments_[index] = Buffer(); }
 
   Task<Status> store_fragments() {
@@ -167,6 +170,12 @@ class ChunkWriter::Upload {
            });
   }
 
+  bool is_well_spread_with(uint32_t index, NodeId node) const {
+    Placement placement = output_.chunk.placement;
+    placement[index] = node;
+    return nodes_.is_well_spread(placement);
+  }
+
   bool is_foreground() const { return space_class_ == proto::SPACE_CLASS_USER; }
 
   // Whether the upload is too small for `lateness_`.
@@ -191,7 +200,8 @@ class ChunkWriter::Upload {
       const bool is_full = has_error(status, ErrorCode::kNoSpace);
       // A put to a node that is down would outlast the shortage of space.
       if (!replacement || is_last_attempt ||
-          (is_full && !writer_.cluster_.find_storage_node(*replacement)->info.is_up())) {
+          (is_full && !writer_.cluster_.find_storage_node(*replacement)->info.is_up()) ||
+          (is_full && is_optional_ && !is_well_spread_with(index, *replacement))) {
         status_ = make_error(is_full ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
                              "cannot store fragment {} of chunk {}: node={} attempt_count={}: {}",
                              index, output_.chunk.id, node, attempt_count, status.error());
@@ -279,6 +289,7 @@ class ChunkWriter::Upload {
   WrittenChunk output_;
   FragmentBuffers fragments_;
   proto::SpaceClass space_class_;
+  bool is_optional_ = false;
   Instant start_time_ = get_time();
   size_t stored_count_ = 0;
   std::optional<Duration> lateness_;  // Known once most fragments are stored.
@@ -321,6 +332,9 @@ Task<Result<WrittenChunk>> ChunkWriter::replace_fragments(Session& session, Chun
                                                           proto::SpaceClass space_class,
                                                           NodeId destination) {
   Upload upload(*this, session, {.chunk = chunk}, fragments, space_class);
+  if (destination != NodeId() && space_class == proto::SPACE_CLASS_MOVE) {
+    upload.set_optional();
+  }
   const FragmentMask targets =
       select_fragments([&](uint32_t index) { return !fragments[index].empty(); });
   FragmentMask omitted = 0;

@@ -48,6 +48,7 @@ Result<Placement> NodeSelector::choose_placement(proto::SpaceClass space_class,
   }
   RETURN_IF_ERROR(fill_from_cluster(selection, constraints));
   RETURN_IF_ERROR(limit_provisional_nodes(make_stripe_selection(), selection, constraints));
+  RETURN_IF_ERROR(check_rack_limit(make_stripe_selection(), selection, constraints));
 
   Placement placement;
   for (uint32_t index = 0; index < kFragmentCount; ++index) {
@@ -118,6 +119,7 @@ Result<NodeId> NodeSelector::choose_replacement(const Placement& placement, uint
   }
   RETURN_IF_ERROR(fill_from_cluster(selection, constraints));
   RETURN_IF_ERROR(limit_provisional_nodes(fixed, selection, constraints));
+  RETURN_IF_ERROR(check_rack_limit(fixed, selection, constraints));
   return selection.get_nodes().back().node;
 }
 
@@ -179,6 +181,11 @@ ClusterSpace NodeSelector::get_space() const {
   space.write_fraction = cluster_.get_write_fraction();
   space.share_duration = compute_share_duration(space.gateway_count, table_.get_nodes().size());
   return space;
+}
+
+bool NodeSelector::is_limited_by_racks() const {
+  table_.update(cluster_, failures_.get_probed_nodes());
+  return table_.is_limited_by_racks();
 }
 
 bool NodeSelector::has_outage() const {
@@ -401,6 +408,40 @@ Status NodeSelector::limit_provisional_nodes(SpreadSelection fixed, SpreadSelect
 bool NodeSelector::is_provisional(NodeId node) const {
   const auto entry = table_.get_nodes().find(node);
   return entry != table_.get_nodes().end() && entry->second.is_provisional;
+}
+
+// Nodes that are down or suspect are a reason to exceed the limit, because no cleaning helps then.
+Status NodeSelector::check_rack_limit(SpreadSelection fixed, const SpreadSelection& selection,
+                                      Constraints constraints) {
+  if (!waits_for_rack_space_ || !table_.can_keep_rack_limit()) {
+    return {};
+  }
+  const SpreadSelection::NodeList& selected = selection.get_nodes();
+  const auto exceeds_limit = [&](const NodeLocation& location) {
+    return std::ranges::count(selected, location.rack_index, &NodeLocation::rack_index) >
+           kParityFragmentCount;
+  };
+  if (std::none_of(selected.begin() + fixed.get_nodes().size(), selected.end(), exceeds_limit)) {
+    return {};
+  }
+  const std::vector<NodeId> nodes = list_active_nodes();
+  // A node that is excluded because it has rejected the fragment is only full.
+  std::vector<NodeId> excluded(constraints.excluded.begin(), constraints.excluded.end());
+  std::erase_if(excluded, [&](NodeId id) {
+    const auto entry = table_.get_nodes().find(id);
+    return entry != table_.get_nodes().end() &&
+           (entry->second.is_full() ||
+            !entry->second.has_space(constraints.space_class, get_time()));
+  });
+  constraints.excluded = excluded;
+  constraints.allows_full = true;
+  fill_from_nodes(fixed, nodes, constraints, kParityFragmentCount);
+  if (!fixed.is_complete()) {
+    return {};
+  }
+  prober_.start_probes(nodes);
+  return make_error(ErrorCode::kNoSpace, "no stripe with at most {} fragments in a rack has space",
+                    kParityFragmentCount);
 }
 
 NodeLocation NodeSelector::get_location(NodeId node) const {

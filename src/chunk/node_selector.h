@@ -30,6 +30,15 @@ class NodeSelector {
   // full nodes before it fails with kNoSpace.
   Task<Result<Placement>> choose_responsive_placement(proto::SpaceClass space_class);
 
+  // While this is set and the racks can hold the live data, a choice fails with kNoSpace
+  // instead of taking a fourth node of a rack in place of a full one. The caller then waits for
+  // cleaning, so compaction must not set it.
+  void set_waits_for_rack_space(bool waits) { waits_for_rack_space_ = waits; }
+  bool waits_for_rack_space() const { return waits_for_rack_space_; }
+
+  // Whether get_space() omits space that only stripes with over 3 fragments in a rack can use.
+  bool is_limited_by_racks() const;
+
   bool has_unresponsive_node(const Placement& placement) const;
 
   // Returns another node for fragment `index` that keeps the rules of choose_placement().
@@ -126,6 +135,10 @@ class NodeSelector {
                                  Constraints constraints);
   bool is_provisional(NodeId node) const;
 
+  // Applies set_waits_for_rack_space() to the nodes that `selection` has added to `fixed`.
+  Status check_rack_limit(SpreadSelection fixed, const SpreadSelection& selection,
+                          Constraints constraints);
+
   NodeLocation get_location(NodeId node) const;
   std::vector<NodeId> list_active_nodes() const;
   size_t choose_copyset(const Constraints& constraints);
@@ -141,6 +154,7 @@ class NodeSelector {
   FailureDetector failures_;
   SpaceProber prober_{cluster_, table_, failures_};
   std::array<ActiveCopyset, 4> active_copysets_;
+  bool waits_for_rack_space_ = false;
 };
 
 }  // namespace caldera

@@ -157,7 +157,7 @@ void NodeTable::record_rejection(NodeId node, proto::SpaceClass space_class) {
 }
 
 HostSpaces NodeTable::measure_hosts(std::span<const NodeId> excluded) const {
-  HostSpaces hosts(to_data_bytes(space_.live_bytes));
+  HostSpaces hosts(min_live_bytes_);
   for (const auto& [id, node] : nodes_) {
     if (node.is_up && std::ranges::count(excluded, id) == 0) {
       hosts.add_node(node.location.host, node.rack, node.space);
@@ -168,6 +168,7 @@ HostSpaces NodeTable::measure_hosts(std::span<const NodeId> excluded) const {
 
 void NodeTable::update_space(const ClusterClient& cluster, std::span<const NodeId> suspects) {
   space_ = {.live_bytes = to_raw_bytes(cluster.get_live_bytes())};
+  min_live_bytes_ = cluster.get_min_live_bytes();
   uint64_t data_bytes = space_.live_bytes;
   if (data_bytes == 0) {
     for (const auto& [id, node] : nodes_) {
@@ -185,6 +186,7 @@ void NodeTable::update_space(const ClusterClient& cluster, std::span<const NodeI
   } else if (!suspects.empty()) {
     hosts = measure_hosts({});
   }
+  can_keep_rack_limit_ = hosts.can_keep_rack_limit();
   surplus_bytes_ = hosts.get_host_count() < kFragmentCount
                        ? 0
                        : available_bytes_ - hosts.measure_space().available_bytes;
@@ -205,6 +207,11 @@ ClusterSpace NodeTable::get_space() const {
   space.available_bytes = subtract_saturating(available_bytes_, surplus_bytes_);
   space.is_at_live_limit = used_bytes_ >= used_limit_;
   return space;
+}
+
+bool NodeTable::is_limited_by_racks() const {
+  const HostSpaces hosts = measure_hosts({});
+  return !hosts.find_surplus_racks().empty() && hosts.has_space_for_stripe();
 }
 
 uint64_t NodeTable::get_window_bytes() const {

@@ -48,7 +48,11 @@ class NodeTable {
   // The available bytes with which a node can take the client data that is in flight.
   uint64_t get_headroom_bytes() const;
 
+  // See HostSpaces::can_keep_rack_limit(). It is as of the last view.
+  bool can_keep_rack_limit() const { return can_keep_rack_limit_; }
+
   // See NodeSelector.
+  bool is_limited_by_racks() const;
   ClusterSpace get_space() const;
   uint64_t get_window_bytes() const;
   bool has_outage(const ClusterClient& cluster);
@@ -72,6 +76,8 @@ class NodeTable {
   uint64_t used_bytes_ = 0;
   uint64_t surplus_bytes_ = 0;  // The available bytes that no stripe can fill, as of the last view.
   ClusterSpace space_;          // As of the last view.
+  uint64_t min_live_bytes_ = 0;
+  bool can_keep_rack_limit_ = false;
   uint64_t live_limit_ = kNoLiveLimit;
   // At these `used_bytes_`, the live data may have reached `live_limit_`.
   uint64_t used_limit_ = kNoLiveLimit;

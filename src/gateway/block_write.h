@@ -56,6 +56,7 @@ struct BlockWrite : ListHook {
   std::optional<Future<Status>> result;
   std::optional<Future<Status>> completion;  // Set if the rewrite of an earlier write awaits it.
 
+  std::optional<Instant> admission_start_time;  // When it first waited for admission.
   // Set while the write finds no space: the cluster's lowest use since `wait_start_time`.
   std::optional<uint64_t> min_used_bytes;
   Instant wait_start_time;

@@ -145,11 +145,14 @@ bool Destager::is_due(const AttachmentLease& lease, Instant now) const {
   }
   const Duration age = now - tail.get_items().front().append_time;
   const Duration idle_time = now - tail.get_items().back().append_time;
+  const uint64_t max_extent_count =
+      hides_much_garbage_ ? options_.idle_block_count : kMaxExtentBlockCount;
   return tail.get_base_version() < lease.requested_destage_version ||
          age >= options_.max_entry_age ||
-         (usage.extent_block_count >= kMaxExtentBlockCount && age >= options_.idle_delay / 4) ||
+         (usage.extent_block_count >= max_extent_count && age >= options_.idle_delay / 4) ||
          (usage.entry_count + usage.extent_block_count >= options_.idle_block_count &&
-          idle_time >= options_.idle_delay);
+          (idle_time >= options_.idle_delay ||
+           (is_at_live_limit_ && age >= options_.idle_delay / 2)));
 }
 
 // Returns 0 if the tail should stay. Tails that fill a chunk go oldest first, so that the nodes'
@@ -370,9 +373,13 @@ void Destager::update_budgets() {
 
 Task<> Destager::run_timer() {
   while (true) {
-    budget_.update(context_.io.nodes.get_space(), context_.head_usage, kTimerInterval);
+    const ClusterSpace space = context_.io.nodes.get_space();
+    budget_.update(space, context_.head_usage, kTimerInterval);
+    is_at_live_limit_ = space.is_at_live_limit;
+    hides_much_garbage_ = hides_much_garbage(space, context_.head_usage.extent_block_count);
     update_budgets();
-    if (lacks_space_for_padding_) {
+    if (lacks_space_for_padding_ ||
+        is_padding_due(space, context_.head_usage.padding_block_count)) {
       request_all();
     }
     count_running_destages();

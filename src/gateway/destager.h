@@ -109,6 +109,9 @@ class Destager {
   // A destage is a segment's only repair. So small tails are destaged before client data takes the
   // space of their chunks.
   bool lacks_space_for_padding_ = false;
+  // In both cases, writes of any gateway may be waiting for the garbage of these tails.
+  bool hides_much_garbage_ = false;
+  bool is_at_live_limit_ = false;
   uint64_t fitting_block_count_ = kMaxChunkBlockCount;  // Lower after a lack of space.
   Success last_success_;
   Instant next_pressure_scan_time_;

@@ -346,6 +346,7 @@ void VolumeWriter::complete_write(BlockWrite& write, const Status& status) {
   write.lease = nullptr;
   write.lock.reset();
   write.unverified_location = nullptr;
+  write.admission_start_time.reset();
   write.min_used_bytes.reset();
   copy_count_ -= write.is_copy ? 1 : 0;
   if (write.completion) {

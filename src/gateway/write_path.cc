@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/duration_histogram.h"
+#include "base/log.h"
 #include "base/scope_exit.h"
 #include "gateway/volume_writer.h"
 
@@ -17,6 +18,7 @@ const Counter kThrottledWrites("space_throttled_writes");
 
 constexpr Duration kNoSpaceRetryDelay = 50ms;
 constexpr int kGarbageTimeoutFactor = 6;
+constexpr int kFailFastDivisor = 10;
 // A paced write checks its delay at this interval, because the rate changes with the buffer's fill.
 constexpr Duration kPacingInterval = 1ms;
 
@@ -27,6 +29,16 @@ bool is_within_one_range(const BlockWrite& write) {
 
 bool is_unmapped(const Location& location) { return location.entry.kind == EntryKind::kZero; }
 
+// A job may run on another thread, whose NodeSelector must then follow `nodes`.
+IoJobRunner share_rack_limit(IoJobRunner run_job, const NodeSelector& nodes) {
+  return [run_job = std::move(run_job), &nodes](IoJob job) {
+    return run_job([job = std::move(job), waits = nodes.waits_for_rack_space()](ObjectIo& io) {
+      io.nodes.set_waits_for_rack_space(waits);
+      return job(io);
+    });
+  };
+}
+
 }  // namespace
 
 WritePath::WritePath(MapContext& context, const IoJobRunner& run_job, const GatewayOptions& options)
@@ -35,10 +47,12 @@ WritePath::WritePath(MapContext& context, const IoJobRunner& run_job, const Gate
       no_space_timeout_(options.no_space_timeout),
       throttle_(nodes_),
       reconciliation_(context.io.cluster),
-      destager_(context, run_job, options),
+      destager_(context, share_rack_limit(run_job, nodes_), options),
       committer_(context.io.cluster, destager_),
       journal_writer_(context.io, committer_, throttle_, options.journal),
-      direct_writer_(run_job, nodes_, committer_, throttle_) {}
+      direct_writer_(share_rack_limit(run_job, nodes_), nodes_, committer_, throttle_) {
+  nodes_.set_waits_for_rack_space(true);
+}
 
 bool WritePath::try_submit(BlockWrite& write) {
   const ClusterSpace space = nodes_.get_space();
@@ -56,6 +70,7 @@ bool WritePath::try_submit(BlockWrite& write) {
 Task<std::optional<Outcome>> WritePath::submit_when_admitted(BlockWrite& write,
                                                              Outcome previous_outcome) {
   AttachmentLease& lease = *write.lease;
+  write.admission_start_time = write.admission_start_time.value_or(get_time());
   bool lacks_space = previous_outcome == Outcome::kNoSpace;
   bool adds_data = false;
   if (nodes_.get_space().is_at_live_limit) {
@@ -103,11 +118,14 @@ Task<bool> WritePath::wait_for_admission(const BlockWrite& write, bool is_retry)
     }
     is_throttled = true;
     SpaceThrottle::Pacing pacing = SpaceThrottle::Pacing::kNone;
-    if (!std::exchange(is_retry, true)) {
+    if (!is_retry) {
       pacing = co_await choose_pacing(write);
     }
-    co_await throttle_.wait_for_turn(lease, write.block_count, pacing);
-    if (!lease.is_ended && destager_.has_capacity(lease)) {
+    if (!co_await throttle_.wait_for_turn(lease, write.block_count, pacing)) {
+      continue;
+    }
+    is_retry = true;
+    if (destager_.has_capacity(lease)) {
       co_return true;
     }
   }
@@ -138,6 +156,9 @@ void WritePath::submit(BlockWrite& write) {
   AttachmentLease& lease = *write.lease;
   CALDERA_ASSERT(write.block_count > 0 && !lease.is_ended);
   write.writer->record_submission(write);
+  if (!nodes_.waits_for_rack_space()) {
+    update_rack_limit(nodes_.get_space());
+  }
   write.entry_count = 1;
   if (write.data.empty()) {
     WriteGroup group{.lease = &lease};
@@ -186,6 +207,10 @@ Task<bool> WritePath::should_wait_for_space(BlockWrite& write) {
   const Instant now = get_time();
   Instant& fail_fast_end_time = adds_data ? unmapped_fail_fast_end_time_ : fail_fast_end_time_;
   if (now < fail_fast_end_time && !waits_for_nodes) {
+    // The period lasts until the writes that were queued at its start have had their attempt.
+    if (write.admission_start_time <= last_timeout_time_) {
+      fail_fast_end_time = now + no_space_timeout_ / kFailFastDivisor;
+    }
     co_return false;
   }
   if (!write.min_used_bytes) {
@@ -206,14 +231,34 @@ Task<bool> WritePath::should_wait_for_space(BlockWrite& write) {
   if (!adds_data) {
     write.reclamation_time = std::max(write.reclamation_time, throttle_.get_last_store_time());
   }
+  write.reclamation_time = std::max(write.reclamation_time, rack_limit_suspension_time_);
   // Running compactions may hide their progress behind their own copies.
   const Duration timeout =
       no_space_timeout_ * (has_much_garbage(nodes_.get_space()) ? kGarbageTimeoutFactor : 1);
+  if (now >= (waits_for_nodes ? write.wait_start_time : write.reclamation_time) + timeout &&
+      nodes_.waits_for_rack_space() && nodes_.is_limited_by_racks()) {
+    suspend_rack_limit();
+    co_return true;
+  }
   if (now < write.reclamation_time + timeout) {
     co_return true;
   }
-  unmapped_fail_fast_end_time_ = fail_fast_end_time = now + no_space_timeout_ / 10;
+  last_timeout_time_ = now;
+  unmapped_fail_fast_end_time_ = fail_fast_end_time = now + no_space_timeout_ / kFailFastDivisor;
+  throttle_.interrupt_paced_waiters();
   co_return false;
+}
+
+// A write is exposed to the loss of a rack rather than refused.
+void WritePath::suspend_rack_limit() {
+  log_warning("writes exceed the rack limit because no space returns in the smaller racks");
+  nodes_.set_waits_for_rack_space(false);
+  rack_limit_suspension_time_ = get_time();
+}
+
+void WritePath::update_rack_limit(const ClusterSpace& space) {
+  nodes_.set_waits_for_rack_space(
+      !is_critical(space) && get_cached_time() > rack_limit_suspension_time_ + no_space_timeout_);
 }
 
 // A write that will fail at once has no delay.

@@ -41,6 +41,8 @@ class WritePath {
   Task<bool> has_unmapped_blocks(const BlockWrite& write);
   Task<bool> is_overwrite_in_outage(const BlockWrite& write);
   Task<bool> should_wait_for_space(BlockWrite& write);
+  void suspend_rack_limit();
+  void update_rack_limit(const ClusterSpace& space);
   Task<bool> wait_for_admission(const BlockWrite& write, bool is_retry);
   Task<bool> wait_for_buffer(const BlockWrite& write);
   Task<SpaceThrottle::Pacing> choose_pacing(const BlockWrite& write);
@@ -53,6 +55,8 @@ class WritePath {
   // Until then, a write without space fails at once: any write, or only one to unmapped blocks.
   Instant fail_fast_end_time_;
   Instant unmapped_fail_fast_end_time_;
+  Instant last_timeout_time_ = Instant::min();  // Of a write without space.
+  Instant rack_limit_suspension_time_ = Instant::min();
   std::list<BlockWrite> free_writes_;
   Destager destager_;
   Committer committer_;

@@ -75,7 +75,7 @@ bool assess_rack_space(const HostSpaces& hosts, uint64_t live_bytes, ClusterStat
   if (rack_bytes == 0 || !has_working_space(rack_bytes, host_bytes) || !is_low_in(rack_bytes)) {
     return false;
   }
-  const bool fits_in_racks = has_working_space(live_bytes, rack_bytes);
+  const bool fits_in_racks = hosts.can_keep_rack_limit();
   status.warnings.push_back(fmt::format(
       "Space is low in the smaller racks: the data needs {}% of what fits with {} fragments of a "
       "stripe in a rack. New data {} survive the failure of a larger rack. Start or add storage "
@@ -88,8 +88,13 @@ bool assess_rack_space(const HostSpaces& hosts, uint64_t live_bytes, ClusterStat
 }  // namespace
 
 void assess_space(const ClusterReports& reports, ClusterStatus& status) {
-  const HostSpaces hosts =
-      collect_usable_hosts(reports.membership, status.stored_bytes - status.dead_bytes);
+  uint64_t uncounted_bytes = 0;
+  for (const proto::ShardStatistics& shard : reports.shards) {
+    uncounted_bytes += shard.uncounted_bytes();
+  }
+  const HostSpaces hosts = collect_usable_hosts(
+      reports.membership,
+      compute_min_live_bytes(status.stored_bytes - status.dead_bytes, uncounted_bytes));
   if (hosts.get_host_count() < kFragmentCount) {
     return;  // Writes wait for hosts, which is a problem of its own.
   }

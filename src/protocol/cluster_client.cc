@@ -10,6 +10,7 @@
 #include "protocol/group_layout.h"
 #include "protocol/metadata_address_store.h"
 #include "protocol/shard_methods.h"
+#include "protocol/space_policy.h"
 #include "protocol/storage_methods.h"
 #include "rpc/builtin_methods.h"
 #include "rpc/revocation_list.h"
@@ -253,8 +254,11 @@ Status ClusterClient::apply_view(const proto::ClusterView& view) {
   if (view.gateway_count() != 0) {  // A new leader has not counted them yet.
     gateway_count_ = view.gateway_count();
   }
-  if (view.live_bytes() != 0 && view.live_bytes() != live_bytes_) {
+  const uint64_t min_live_bytes = compute_min_live_bytes(view.live_bytes(), view.uncounted_bytes());
+  if (view.live_bytes() != 0 &&
+      (view.live_bytes() != live_bytes_ || min_live_bytes != min_live_bytes_)) {
     live_bytes_ = view.live_bytes();
+    min_live_bytes_ = min_live_bytes;
     ++storage_change_count_;
   }
   if (view.has_copysets()) {

@@ -113,13 +113,16 @@ class ClusterClient {
   // The last nonzero ClusterView::live_bytes, or 0.
   uint64_t get_live_bytes() const { return live_bytes_; }
 
+  // The same without ClusterView::uncounted_bytes. See compute_min_live_bytes().
+  uint64_t get_min_live_bytes() const { return min_live_bytes_; }
+
   // The gateways that are up, as of the last view.
   uint32_t get_gateway_count() const { return gateway_count_; }
 
   // Changes whenever a new view has been loaded.
   uint64_t get_view_count() const { return view_count_; }
 
-  // Changes whenever get_storage_nodes() or get_live_bytes() may have changed.
+  // Changes whenever get_storage_nodes() or the live bytes may have changed.
   uint64_t get_storage_change_count() const { return storage_change_count_; }
 
   // Sets the `shard` field of `request`, and calls the shard as GroupClient::call() does. Fails
@@ -195,6 +198,7 @@ class ClusterClient {
   std::string copysets_;
   uint32_t copyset_checksum_ = 0;
   uint64_t live_bytes_ = 0;
+  uint64_t min_live_bytes_ = 0;
   uint64_t view_count_ = 0;
   uint64_t storage_change_count_ = 0;
   uint64_t started_refresh_count_ = 0;

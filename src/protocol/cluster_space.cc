@@ -187,6 +187,11 @@ ClusterSpace HostSpaces::measure_space(size_t failure_count) const {
   return space;
 }
 
+bool HostSpaces::has_unequal_racks() const {
+  const StripeFill fill = fill_with_stripes(list_hosts(), &Host::get_total_bytes, RackLimit::kKept);
+  return fill.byte_count > 0 && !fill.surplus_rack_indexes.empty();
+}
+
 bool HostSpaces::has_space_for_stripe() const {
   return fill_with_stripes(list_hosts(), &Host::available_bytes, RackLimit::kIgnored).byte_count >
          0;
@@ -230,7 +235,7 @@ HostSpaces collect_present_hosts(const HashMap<NodeId, StorageNode>& nodes, uint
 
 ClusterSpace measure_cluster_space(const ClusterClient& cluster) {
   const HostSpaces hosts =
-      collect_present_hosts(cluster.get_storage_nodes(), cluster.get_live_bytes());
+      collect_present_hosts(cluster.get_storage_nodes(), cluster.get_min_live_bytes());
   return hosts.get_host_count() < kFragmentCount ? ClusterSpace() : hosts.measure_space();
 }
 

@@ -16,7 +16,8 @@ namespace caldera {
 // space. See journal/one-measure-of-space.md.
 class HostSpaces {
  public:
-  // `live_bytes` is ClusterView::live_bytes. If it is 0, all used bytes count as live.
+  // `live_bytes` decide whether the racks can hold the data. Pass compute_min_live_bytes(), so that
+  // garbage never ends the rack limit. If they are 0, all used bytes count as live.
   explicit HostSpaces(uint64_t live_bytes = 0) { set_live_bytes(live_bytes); }
   void set_live_bytes(uint64_t live_bytes) { raw_live_bytes_ = to_raw_bytes(live_bytes); }
 
@@ -34,6 +35,12 @@ class HostSpaces {
   // the live data with 3 fragments each, because stripes must then exceed that limit. It omits the
   // `failure_count` hosts with the most available bytes.
   ClusterSpace measure_space(size_t failure_count = 0) const;
+
+  // Whether the racks can hold the live data with 3 fragments of a stripe in each.
+  bool can_keep_rack_limit() const { return can_keep_rack_limit(list_hosts()); }
+
+  // Whether stripes can have at most 3 fragments in a rack, but then cannot fill all hosts.
+  bool has_unequal_racks() const;
 
   // Whether any stripe fits, even with over 3 fragments in a rack.
   bool has_space_for_stripe() const;

@@ -68,6 +68,11 @@ double normalize_fraction(double fraction, double low, double high) {
 
 }  // namespace
 
+uint64_t compute_min_live_bytes(uint64_t live_bytes, uint64_t uncounted_bytes) {
+  return uncounted_bytes < live_bytes ? live_bytes - uncounted_bytes
+                                      : std::min<uint64_t>(live_bytes, 1);
+}
+
 uint64_t get_reserved_bytes(proto::SpaceClass space_class, uint64_t capacity_bytes) {
   const uint64_t unit = get_reserve_unit(capacity_bytes);
   const uint64_t step = std::min(unit, capacity_bytes / 80);
@@ -215,6 +220,19 @@ JournalBudget compute_journal_budget(const ClusterSpace& space, uint64_t configu
                 std::min(spare_fraction * spare_fraction * 3 / 4, kMaxJournalFraction)});
   return {std::min(1 + total_count * fraction, configured_count),
           std::min(1 + total_count * fraction * 7 / 4, configured_count)};
+}
+
+bool hides_much_garbage(const ClusterSpace& space, uint64_t extent_block_count) {
+  return space.get_total_bytes() > 0 &&
+         to_raw_bytes(extent_block_count * kBlockSize) >
+             space.available_bytes / std::max(space.gateway_count, 1U);
+}
+
+// Gateways do not know each other's padding, and see the space late.
+bool is_padding_due(const ClusterSpace& space, uint64_t padding_block_count) {
+  return space.gateway_count > 1 && space.get_total_bytes() > 0 &&
+         to_raw_bytes(padding_block_count * kBlockSize) * 2 * space.gateway_count >
+             space.available_bytes;
 }
 
 // Each gateway may count on half of the space between the limits of client data and repair.

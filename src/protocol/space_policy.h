@@ -46,6 +46,11 @@ struct ClusterSpace {
   }
 };
 
+// `live_bytes` include the garbage that `uncounted_bytes` of recent writes have caused. Returns
+// what remains if all of those were overwrites. It is 0 only for `live_bytes` of 0, which are
+// unknown.
+uint64_t compute_min_live_bytes(uint64_t live_bytes, uint64_t uncounted_bytes);
+
 // --- Reserves, which each storage node enforces ---
 
 // Returns the free bytes that a write of `space_class` must leave on a disk. They fall from each
@@ -157,6 +162,14 @@ struct JournalBudget {
 
 // For one gateway.
 JournalBudget compute_journal_budget(const ClusterSpace& space, uint64_t configured_block_count);
+
+// Whether the garbage of one gateway's `extent_block_count` undestaged large writes and discards
+// may exceed its share of the available space. Cleaning cannot see that garbage.
+bool hides_much_garbage(const ClusterSpace& space, uint64_t extent_block_count);
+
+// Whether destages that grow their tails by `padding_block_count` should start, so that all
+// gateways finish theirs before the space ends.
+bool is_padding_due(const ClusterSpace& space, uint64_t padding_block_count);
 
 // Whether destages that grow their tails by `padding_block_count` leave the reserve for repair.
 bool has_space_for_padding(const ClusterSpace& space, size_t node_count,

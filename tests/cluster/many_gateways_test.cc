@@ -1,4 +1,6 @@
 // Many gateways that write faster than compaction frees space.
+#include <gtest/gtest-spi.h>
+
 #include <string>
 #include <vector>
 
@@ -84,6 +86,19 @@ TEST_F(ManyGatewaysTest, LoneWriterUsesTheSharesOfIdleGateways) {
   run(run_load(12s));
 
   EXPECT_GT(written_bytes, writable_bytes / 4);
+}
+
+// A known issue: a gateway gets more than an equal share only after two heartbeats.
+TEST_F(ManyGatewaysTest, BurstOfALoneWriterStartsAtItsFullRate) {
+  ASSERT_NO_FATAL_FAILURE(start_with_full_volumes());
+  run_for(10s);
+  const uint64_t writable_bytes = get_status().writable_bytes;
+  clients.resize(1);
+
+  run(run_load(1s));
+
+  // The test above requires a quarter in 12 s.
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(written_bytes, writable_bytes / 4 / 12), "written_bytes");
 }
 
 }  // namespace

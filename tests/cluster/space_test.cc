@@ -58,10 +58,13 @@ class SpaceTest : public FaultFixture {
     run_for(3s);
   }
 
-  void fill_until_refused() {
+  void fill_until_refused(Duration write_interval = {}) {
     Result<Buffer> result;
     while (result) {
       result = append_data();
+      if (write_interval > Duration::zero()) {
+        run_for(write_interval);
+      }
     }
     EXPECT_EQ(result.error().code, ErrorCode::kNoSpace);
     run_for(3s);
@@ -230,6 +233,45 @@ TEST_F(ReservedSpaceTest, UncountedGarbageDoesNotCountAsData) {
   fill_usable_capacity(72);
 }
 
+class UndestagedGarbageTest : public ReservedSpaceTest,
+                              public testing::WithParamInterface<nbd::Command> {};
+
+INSTANTIATE_TEST_SUITE_P(Commands, UndestagedGarbageTest,
+                         testing::Values(nbd::Command::kTrim, nbd::Command::kWrite));
+
+// No write waits at the gateway whose tails hide the garbage, and none of them is idle.
+TEST_P(UndestagedGarbageTest, ReturnsForTheWritesOfAnotherGateway) {
+  constexpr uint64_t kVolumeSize = 48 * kMiB;
+  constexpr uint64_t kVolumeCount = 4;
+  constexpr uint32_t kJournaledLength = 128 * kKiB;
+  gateway_count = 2;
+  start_slow_nodes(12);
+  const uint64_t writable_bytes = get_status().writable_bytes;
+  const std::vector<nbd::Client*> guests = connect_new_volumes("vm-", kVolumeCount, kVolumeSize);
+  for (nbd::Client* const guest : guests) {
+    for (uint64_t offset = 0; offset < kVolumeSize; offset += 8 * kMiB) {
+      ASSERT_TRUE(is_answered(*guest, nbd::Command::kWrite, offset, 8 * kMiB));
+    }
+  }
+  run_for(10s);
+  for (nbd::Client* const guest : guests) {
+    cluster->get_client().spawn(keep_shard_busy(*guest));
+    for (uint64_t offset = 0; offset < kVolumeSize / 2; offset += kJournaledLength) {
+      ASSERT_TRUE(is_answered(*guest, GetParam(), offset, kJournaledLength));
+    }
+  }
+  ASSERT_TRUE(run(management::create_volumes(cluster->make_context(), {"new"}, kTiB)));
+  const auto attachments =
+      run(management::attach_volumes(cluster->make_context(), {"new"}, {.gateway = "gateway-1"}));
+  client = &connect(nbd::parse_uri(attachments.value().front().uri).value());
+
+  const uint64_t live_bytes =
+      kVolumeCount * kVolumeSize / (GetParam() == nbd::Command::kTrim ? 2 : 1);
+  while (live_bytes + filled_size + kVolumeSize < writable_bytes) {
+    ASSERT_TRUE(append_data()) << "at " << filled_size << " of " << writable_bytes;
+  }
+}
+
 TEST_F(SpaceTest, StatusWarnsBeforeTheSpaceForRepairEnds) {
   start_nodes(12, 32 * kMiB);
   fill_usable_capacity(60);
@@ -274,25 +316,37 @@ TEST_F(SpaceTest, ReplacedDiskIsRebuiltInAFullClusterWithManySmallTails) {
   EXPECT_EQ(get_status().degraded_chunk_count, 0);
 }
 
-// A known issue: each gateway counts on half of the space above the reserve for repair.
-TEST_F(SpaceTest, SmallTailsOfManyGatewaysLeaveTheReserveForRepair) {
-  constexpr uint64_t kDiskSize = 32 * kMiB;
-  gateway_count = 4;
-  start_nodes(14, kDiskSize);
-  for (uint32_t index = 0; index < 400; ++index) {
-    const std::string name = fmt::format("small-{}", index);
-    ASSERT_TRUE(run(management::create_volumes(cluster->make_context(), {name}, kMiB)));
-    const auto attachments = run(management::attach_volumes(
-        cluster->make_context(), {name},
-        {.gateway = get_process(NodeRole::kGateway, index % gateway_count).get_name()}));
-    ASSERT_TRUE(
-        write_block(connect(nbd::parse_uri(attachments.value().front().uri).value()), 0, 's'));
+class SmallTailsTest : public SpaceTest {
+ protected:
+  // Fills the cluster beside 400 tails of one block on 4 gateways, and replaces a disk. Returns the
+  // chunks and segments that stay degraded.
+  uint64_t count_unrepaired_objects(Duration write_interval) {
+    constexpr uint64_t kDiskSize = 32 * kMiB;
+    gateway_count = 4;
+    start_nodes(14, kDiskSize);
+    for (uint32_t index = 0; index < 400; ++index) {
+      const std::string name = fmt::format("small-{}", index);
+      EXPECT_TRUE(run(management::create_volumes(cluster->make_context(), {name}, kMiB)));
+      const auto attachments = run(management::attach_volumes(
+          cluster->make_context(), {name},
+          {.gateway = get_process(NodeRole::kGateway, index % gateway_count).get_name()}));
+      EXPECT_TRUE(
+          write_block(connect(nbd::parse_uri(attachments.value().front().uri).value()), 0, 's'));
+    }
+    fill_until_refused(write_interval);
+    cluster->get_node(NodeRole::kStorage, 0).swap_disk({{.size = kDiskSize}});
+    run_for(2min);
+    return get_status().degraded_chunk_count;
   }
-  fill_until_refused();
-  cluster->get_node(NodeRole::kStorage, 0).swap_disk({{.size = kDiskSize}});
-  run_for(2min);
+};
 
-  const uint64_t degraded_count = get_status().degraded_chunk_count;
+TEST_F(SmallTailsTest, ManyGatewaysLeaveTheReserveForRepair) {
+  EXPECT_EQ(count_unrepaired_objects(250ms), 0);
+}
+
+// A known issue: the disks are full before the other gateways' views show that space is low.
+TEST_F(SmallTailsTest, ManyGatewaysLeaveTheReserveForRepairIfTheDisksFillInSeconds) {
+  const uint64_t degraded_count = count_unrepaired_objects(0s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(degraded_count, 0), "degraded_count");
 }
 

@@ -324,7 +324,7 @@ Task<> ClusterService::run_background_work() {
   const ScopeExit reset_backups([this] { backups_.reset(); });
   TaskScope tasks;
   tasks.spawn(supervise_rebalances(context_));
-  tasks.spawn(monitor_live_data(context_, live_bytes_));
+  tasks.spawn(monitor_live_data(context_, live_bytes_, uncounted_bytes_));
   tasks.spawn(execute_volume_operations(context_));
   tasks.spawn(execute_snapshot_schedules(context_));
   tasks.spawn(delete_expired_volumes(context_));
@@ -441,6 +441,7 @@ Task<Result<ClusterService::EncodedView>> ClusterService::get_cluster_view(
     view.set_copysets(context_.get_state().copysets);
   }
   view.set_live_bytes(live_bytes_);
+  view.set_uncounted_bytes(uncounted_bytes_);
   view.set_is_unused(!context_.machine.has_had_volume());
   view.set_is_unconfirmed(!history_->check_current());
   CALDERA_ASSERT(encoded.MergeFromString(view.SerializeAsString()));

@@ -100,6 +100,7 @@ class ClusterService {
   size_t view_reload_count_ = 0;
   std::optional<EncodedView> full_view_;  // A result of fill_view() in this liveness interval.
   uint64_t live_bytes_ = 0;
+  uint64_t uncounted_bytes_ = 0;
   HeartbeatSenders heartbeat_senders_;
   MoveGate move_gate_{context_};
   TaskScope tasks_;

@@ -23,15 +23,18 @@ uint64_t sum_used_bytes(const HashMap<NodeId, StorageNode>& nodes) {
 }
 
 // Whether the measure of space needs the live bytes to tell if the racks can hold them.
-bool may_exceed_rack_capacity(const HashMap<NodeId, StorageNode>& nodes, uint64_t used_bytes) {
-  const uint64_t capacity_bytes = collect_present_hosts(nodes, 0).compute_rack_tolerant_capacity();
+bool may_exceed_rack_capacity(const HostSpaces& hosts, uint64_t used_bytes) {
+  const uint64_t capacity_bytes = hosts.compute_rack_tolerant_capacity();
+  if (hosts.has_unequal_racks()) {
+    return used_bytes >= capacity_bytes / 2;
+  }
   return capacity_bytes > 0 &&
          !is_above_high_watermark({used_bytes, subtract_saturating(capacity_bytes, used_bytes)});
 }
 
 }  // namespace
 
-Task<> monitor_live_data(ClusterContext context, uint64_t& live_bytes) {
+Task<> monitor_live_data(ClusterContext context, uint64_t& live_bytes, uint64_t& uncounted_bytes) {
   const proto::GetShardStatisticsRequest request;
   live_bytes = 0;
   LiveDataSum sum(context.cluster.get_live_bytes());
@@ -44,12 +47,15 @@ Task<> monitor_live_data(ClusterContext context, uint64_t& live_bytes) {
     if (!is_outage(find_absent_nodes(nodes).fraction)) {
       const uint64_t live_limit = find_live_limit(nodes);
       const auto [low_bytes, high_bytes] = std::minmax(space.used_bytes, summed_used_bytes);
-      const bool is_outdated =
-          live_bytes == 0 || high_bytes - low_bytes > live_limit / kLiveLimitResolution;
+      const HostSpaces hosts = collect_present_hosts(nodes, 0);
+      // Writes may be waiting for the sum that ends the rack limit.
+      const bool is_outdated = live_bytes == 0 ||
+                               high_bytes - low_bytes > live_limit / kLiveLimitResolution ||
+                               (is_critical(space) && hosts.has_unequal_racks());
       // Clients keep the last sum, so it must be current before a fast load reaches the limit.
       const bool is_needed = !is_above_high_watermark(space) ||
                              space.used_bytes >= live_limit / 2 ||
-                             may_exceed_rack_capacity(nodes, space.used_bytes);
+                             may_exceed_rack_capacity(hosts, space.used_bytes);
       if (!is_needed) {
         live_bytes = 0;
         sum = LiveDataSum();
@@ -64,6 +70,7 @@ Task<> monitor_live_data(ClusterContext context, uint64_t& live_bytes) {
             results, to_data_bytes(sum_used_bytes(context.cluster.get_storage_nodes())))) {
       summed_used_bytes = space.used_bytes;
       live_bytes = *total_bytes;
+      uncounted_bytes = sum.sum_uncounted_bytes();
     }
   }
 }

@@ -17,7 +17,8 @@ std::optional<uint64_t> LiveDataSum::record_round(
   for (size_t index = 0; index < results.size(); ++index) {
     std::optional<ShardSize>& size = sizes_[index];
     if (const Result<proto::ShardStatistics>& result = results[index]) {
-      size = ShardSize{result->stored_bytes(), result->stored_bytes() - result->dead_bytes()};
+      size = ShardSize{result->stored_bytes(), result->stored_bytes() - result->dead_bytes(),
+                       result->uncounted_bytes()};
     }
     known.stored_bytes += size ? size->stored_bytes : 0;
     known.live_bytes += size ? size->live_bytes : 0;
@@ -30,6 +31,14 @@ std::optional<uint64_t> LiveDataSum::record_round(
   }
   return known.live_bytes +
          std::min(max_unknown_bytes_, subtract_saturating(used_bytes, known.stored_bytes));
+}
+
+uint64_t LiveDataSum::sum_uncounted_bytes() const {
+  uint64_t uncounted_bytes = 0;
+  for (const std::optional<ShardSize>& size : sizes_) {
+    uncounted_bytes += size ? size->uncounted_bytes : 0;
+  }
+  return uncounted_bytes;
 }
 
 }  // namespace caldera

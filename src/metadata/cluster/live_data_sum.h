@@ -21,10 +21,14 @@ class LiveDataSum {
   std::optional<uint64_t> record_round(std::span<const Result<proto::ShardStatistics>> results,
                                        uint64_t used_bytes);
 
+  // The sum of ShardStatistics::uncounted_bytes in the last answers.
+  uint64_t sum_uncounted_bytes() const;
+
  private:
   struct ShardSize {
     uint64_t stored_bytes = 0;
     uint64_t live_bytes = 0;
+    uint64_t uncounted_bytes = 0;
   };
 
   uint64_t inherited_bytes_;

@@ -11,7 +11,7 @@ void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes,
   domains_.update(nodes);
   absent_ = find_absent_nodes(nodes);
   hosts_by_class_ = {};
-  HostSpaces hosts(live_bytes);
+  HostSpaces hosts(compute_min_live_bytes(live_bytes, uncounted_bytes_));
   std::vector<const proto::NodeSpace*> healthy_spaces;
   used_bytes_ = 0;
   for (const auto& [id, storage_node] : nodes) {
@@ -56,6 +56,11 @@ void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes,
   // The last sum of the live bytes may precede a deletion.
   needs_exact_counts_ =
       is_near_live_limit(std::min(to_raw_bytes(live_bytes), space_.used_bytes), live_limit_);
+  // Only the counts tell whether the data exceeds the racks.
+  if (hosts.has_unequal_racks() && hosts.can_keep_rack_limit()) {
+    hosts.set_live_bytes(live_bytes);
+    needs_exact_counts_ |= !hosts.can_keep_rack_limit();
+  }
   live_fraction_ = static_cast<double>(to_raw_bytes(live_bytes)) /
                    static_cast<double>(space_.get_total_bytes() + 1);
   relocation_budget_ = compute_relocation_budget(space_, healthy_spaces.size());

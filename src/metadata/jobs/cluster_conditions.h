@@ -25,6 +25,9 @@ class ClusterConditions {
 
   void record_sample(const HashMap<NodeId, StorageNode>& nodes, uint64_t live_bytes);
 
+  // Applies from the next sample on. See ClusterView::uncounted_bytes.
+  void set_uncounted_bytes(uint64_t uncounted_bytes) { uncounted_bytes_ = uncounted_bytes; }
+
   // Makes a referenced node that the view lacks count as down. A rollback or a recovery of the
   // cluster group may have lost its registration.
   void record_unknown_node(NodeId id);
@@ -86,6 +89,7 @@ class ClusterConditions {
   ClusterSpace space_;
   uint64_t evenly_available_bytes_ = 0;  // At most those of `space_`.
   uint64_t used_bytes_ = 0;
+  uint64_t uncounted_bytes_ = 0;
   uint64_t live_limit_ = kNoLiveLimit;
   bool is_view_stale_ = false;
   double live_fraction_ = 0;

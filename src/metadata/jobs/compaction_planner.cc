@@ -31,6 +31,10 @@ constexpr double kMinVictimScoreShare = 0.75;
 // While the best range is claimed, others are cleaned only if they have this share of its score.
 constexpr double kMinConcurrentScoreShare = 0.25;
 
+// The checksums take a further page of each fragment, which is over 5% of a smaller chunk. The live
+// bytes omit that padding, so writes and repair may need its space.
+constexpr uint32_t kPaddedChunkBlockCount = 20 * kDataFragmentCount;
+
 constexpr double kUnreachableScore = std::numeric_limits<double>::infinity();
 
 bool is_cleaning(const proto::CompactionJob& job) {
@@ -364,7 +368,9 @@ proto::CompactionJob CompactionPlanner::make_job(const Subject& subject) const {
   policy.set_max_block_count(
       std::min({block_count, capacity, range.chunks.get_live_block_count()}));
   policy.set_min_score(kUnreachableScore);
-  policy.set_small_chunk_block_count(options_.small_chunk_block_count);
+  policy.set_small_chunk_block_count(
+      std::max(options_.small_chunk_block_count,
+               is_critical(cluster_.get_space()) ? kPaddedChunkBlockCount : 0));
   policy.set_max_chunk_block_count(cluster_.get_relocation_budget().chunk_block_count);
   for (const NodeId node : cluster_.get_absent_nodes()) {
     policy.add_absent_nodes(node.value);

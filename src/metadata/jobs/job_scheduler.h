@@ -33,6 +33,7 @@ class JobScheduler {
 
   void set_down_time(NodeId node, Instant time) { cluster_.set_down_time(node, time); }
   void set_view_stale(bool is_stale) { cluster_.set_view_stale(is_stale); }
+  void set_uncounted_bytes(uint64_t byte_count) { cluster_.set_uncounted_bytes(byte_count); }
 
   // Samples the nodes, ends timed-out claims and advances the repair sweep, unless it did so
   // recently. It skips the sample if `change_count` is that of the last one.

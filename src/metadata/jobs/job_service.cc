@@ -64,6 +64,7 @@ Status JobService::refresh_scheduler(SessionId session) {
       compute_share_duration(cluster_.get_gateway_count(), cluster_.get_storage_nodes().size()));
   space_probe_.refresh_space();
   scheduler_->set_view_stale(space_probe_.is_view_stale());
+  scheduler_->set_uncounted_bytes(cluster_.get_live_bytes() - cluster_.get_min_live_bytes());
   scheduler_->refresh_conditions(space_probe_.get_storage_nodes(), cluster_.get_shards().size(),
                                  cluster_.get_live_bytes(),
                                  space_probe_.get_storage_change_count());

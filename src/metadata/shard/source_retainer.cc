@@ -20,7 +20,7 @@ constexpr size_t kStepsToReleaseAll = 4;
 constexpr size_t kMaxReleaseCount = 64 * 1024;  // Bounds a command.
 
 ClusterSpace measure_space(const ClusterClient& cluster) {
-  HostSpaces hosts(cluster.get_live_bytes());
+  HostSpaces hosts(cluster.get_min_live_bytes());
   for (const auto& [id, node] : cluster.get_storage_nodes()) {
     if (is_in_service(node.info)) {
       hosts.add_node(node.info);

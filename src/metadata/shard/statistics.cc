@@ -132,6 +132,17 @@ uint64_t count_surplus_blocks(const MapState& map) {
   return std::min(subtract_saturating(live_count, map.block_count), written_count);
 }
 
+// Returns the stored blocks of `map` that may have replaced blocks that still count as live.
+uint64_t sum_uncounted_blocks(const MapState& map) {
+  uint64_t block_count = map.get_stored_block_count();
+  for (const auto& [index, range] : map.ranges) {
+    block_count -= range->chunks.get_stored_block_count();
+    block_count += std::min(range->get_overwrite_counts().written_block_count,
+                            range->chunks.get_live_block_count());
+  }
+  return block_count;
+}
+
 }  // namespace
 
 Task<proto::ShardStatistics> collect_statistics(const ShardState& state, ClusterClient& cluster,
@@ -187,7 +198,11 @@ Task<proto::ShardStatistics> collect_statistics(const ShardState& state, Cluster
   }
   uint64_t dead_bytes = statistics.dead_bytes();
   for (const auto& [id, map] : state.maps) {
-    dead_bytes += count_surplus_blocks(*map) * kBlockSize;
+    const uint64_t surplus_count = count_surplus_blocks(*map);
+    dead_bytes += surplus_count * kBlockSize;
+    statistics.set_uncounted_bytes(statistics.uncounted_bytes() +
+                                   subtract_saturating(sum_uncounted_blocks(*map), surplus_count) *
+                                       kBlockSize);
   }
   statistics.set_dead_bytes(std::min(dead_bytes, statistics.stored_bytes()));
   co_return statistics;

@@ -2,7 +2,7 @@
 
 from harness.client import Client
 from harness.cluster import KIB, MIB
-from harness.known_issue import check_promise_within, expect_failure
+from harness.known_issue import check_promise_within
 from harness.scenarios import SMALL_CLUSTER
 from test_space_at_scale import restart_with_settings
 
@@ -11,7 +11,6 @@ WRITE_SIZE = 256 * KIB
 FILL_PERCENT = 92  # Below the 95% of docs/space.md.
 
 
-@expect_failure("the live bytes omit the padding of fragments")
 def test_small_chunks_keep_the_rack_limit(start_cluster):
     racks = [rack for rack, size in enumerate(RACK_SIZES) for _ in range(size)]
     cluster = start_cluster(**SMALL_CLUSTER | {"storage_nodes": len(racks)})

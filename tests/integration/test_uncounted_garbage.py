@@ -5,7 +5,7 @@ import time
 
 from harness.client import Client
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
+from harness.known_issue import check_promise
 from harness.scenarios import SMALL_CLUSTER, try_write
 from harness.waiting import TIMEOUT_SECONDS
 from test_space_at_scale import restart_with_settings
@@ -14,7 +14,6 @@ RACK_SIZES = [12, 3, 3, 3, 3]
 VOLUME_COUNT = 8
 WRITES_PER_SECOND = 8
 LOAD_SECONDS = 45
-MAX_EXPOSED_CHUNK_COUNT = 20
 
 
 def check_large_write(client, offset):
@@ -22,7 +21,6 @@ def check_large_write(client, offset):
     check_promise(outcome == "ok", f"the write at offset {offset} has the outcome {outcome}")
 
 
-@expect_failure("blocks that undestaged large writes have replaced count as live")
 def test_large_overwrites_keep_the_rack_limit(start_cluster):
     racks = [rack for rack, size in enumerate(RACK_SIZES) for _ in range(size)]
     cluster = start_cluster(**SMALL_CLUSTER | {"storage_nodes": len(racks), "disk_size": "64M"})
@@ -44,5 +42,5 @@ def test_large_overwrites_keep_the_rack_limit(start_cluster):
             check_large_write(generator.choice(clients), generator.choice(offsets))
             time.sleep(1 / WRITES_PER_SECOND)
         exposed_count = cluster.get_status()["exposed_chunk_count"]
-        check_promise(exposed_count <= MAX_EXPOSED_CHUNK_COUNT,
+        check_promise(exposed_count == 0,
                       f"{exposed_count} chunks have over 3 fragments in a rack")

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness.client import Client
 from harness.cluster import KIB, MIB
-from harness.known_issue import check_promise, expect_failure
+from harness.known_issue import check_promise
 from harness.scenarios import SMALL_CLUSTER, try_write, write_until_full
 from harness.waiting import TIMEOUT_SECONDS
 
@@ -14,7 +14,6 @@ VOLUME_COUNT = 200
 REPLY_TIMEOUT_SECONDS = 20  # Twice the timeout in docs/space.md.
 
 
-@expect_failure("the retries of many large writes queue in the space throttle")
 def test_large_writes_to_200_volumes_get_enospc_after_the_timeout(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER | {"storage_nodes": 14, "disk_size": "96M"})
     names = [f"vm-{index}" for index in range(VOLUME_COUNT)]

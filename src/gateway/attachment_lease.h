@@ -53,7 +53,8 @@ struct AttachmentLease : ListHook, std::enable_shared_from_this<AttachmentLease>
   Version requested_destage_version;  // The entries up to it are destaged at once.
   WaitQueue capacity_changed;         // Notified by the Destager and the SpaceThrottle.
   WritePacer::Account pacer_account;
-  uint64_t finish_tag = 0;   // Of its last write in the SpaceThrottle.
+  double recent_entry_count = 0;  // See Destager::update_quiet_limit().
+  uint64_t finish_tag = 0;        // Of its last write in the SpaceThrottle.
   Semaphore buffer_lock{1};  // Held by the first of the volume's writes that wait for admission.
   // Shared with the Volume until the lease ends, after which that may be on another thread.
   std::shared_ptr<WaitQueue> state_changed;

@@ -17,6 +17,10 @@ const StageHistogram kDestageStage("destage");
 constexpr double kHeadroom = 1 - BufferBudget::kPacingFill;
 // Busy volumes wait at a fill of 1, and the others only at this.
 constexpr double kMaxQuietFill = 1.05;
+// Writes in flight can take the fill far beyond that. Volumes with less than this ratio to the rate
+// of the busy ones may then add this fill, whatever it is already.
+constexpr double kQuietRateRatio = 0.25;
+constexpr double kQuietReserveFill = 0.1;
 
 // Zero and chunk entries cost little memory, but delay the reclamation of what they replace.
 constexpr uint64_t kMaxExtentBlockCount = 64 * kMiB / kBlockSize;
@@ -76,7 +80,32 @@ bool Destager::has_capacity(const AttachmentLease& lease) const {
   const double max_fill = pacer_.is_busy(lease.pacer_account) ? 1 : kMaxQuietFill;
   return !lacks_space_for_padding_ &&
          get_admitted_entry_count(lease) < options_.max_tail_entry_count &&
-         (budget_.get_fill(context_.head_usage) < max_fill || has_small_tail(lease));
+         (budget_.get_fill(context_.head_usage) < max_fill || has_small_tail(lease) ||
+          may_use_quiet_reserve(lease));
+}
+
+// The limit falls as the reserve fills, so its last part is for the quietest volumes.
+bool Destager::may_use_quiet_reserve(const AttachmentLease& lease) const {
+  const double used_fill = budget_.get_fill(
+      {.entry_count = reserve_entry_count_, .buffered_block_count = reserve_entry_count_});
+  return lease.recent_entry_count < quiet_entry_limit_ * (1 - used_fill / kQuietReserveFill);
+}
+
+// The counts decay with the gateway's writes instead of the time, so a volume that waits stays
+// busy. The mean is weighted by the counts, so idle volumes do not lower it.
+void Destager::update_quiet_limit() {
+  const uint64_t new_count =
+      admitted_entry_count_ - std::exchange(decayed_entry_count_, admitted_entry_count_);
+  const double divisor =
+      1 + static_cast<double>(new_count) / static_cast<double>(budget_.get_buffer_block_count());
+  double sum = 0;
+  double square_sum = 0;
+  for (const Entry& entry : entries_) {
+    const double count = entry.lease->recent_entry_count /= divisor;
+    sum += count;
+    square_sum += count * count;
+  }
+  quiet_entry_limit_ = kQuietRateRatio * square_sum / std::max(sum, 1.0);
 }
 
 Duration Destager::get_write_delay(const AttachmentLease& lease) {
@@ -88,6 +117,12 @@ Duration Destager::get_write_delay(const AttachmentLease& lease) {
 }
 
 void Destager::record_write(AttachmentLease& lease, uint64_t entry_count, uint64_t block_count) {
+  if (budget_.get_fill(context_.head_usage) < kMaxQuietFill) {
+    reserve_entry_count_ = 0;
+  } else if (!has_small_tail(lease)) {
+    reserve_entry_count_ += entry_count;
+  }
+  lease.recent_entry_count += static_cast<double>(entry_count);
   admitted_entry_count_ += entry_count;
   budget_.record_write(block_count);
   pacer_.record_write(lease.pacer_account, has_small_tail(lease) ? 0 : entry_count);
@@ -335,8 +370,12 @@ Task<> Destager::run_destage(Entry& entry) {
   fitting_block_count_ =
       std::clamp<uint64_t>(is_out_of_space_ ? item_count / 4 : fitting_block_count_ * 2,
                            kMinFittingBlockCount, kMaxChunkBlockCount);
+  const bool frees_reserve = status && reserve_entry_count_ > 0;
   if (status) {
     last_success_ = {append_time, get_time()};
+    // The other half lowers the fill.
+    reserve_entry_count_ =
+        subtract_saturating(reserve_entry_count_, entry.prefix_usage.buffered_block_count / 2);
     budget_.record_destage(pressure_per_entry *
                            static_cast<double>(admitted_entry_count_ - previous_admitted_count));
   } else {
@@ -352,7 +391,7 @@ Task<> Destager::run_destage(Entry& entry) {
   std::erase(running_entries_, &entry);
   count_running_destages();
   lease.capacity_changed.notify_all();
-  if (is_out_of_space_ || budget_.get_fill(context_.head_usage) < kMaxQuietFill) {
+  if (is_out_of_space_ || frees_reserve || budget_.get_fill(context_.head_usage) < kMaxQuietFill) {
     wake_throttled_writes();
   }
   start_callback_.schedule_last();
@@ -378,6 +417,7 @@ Task<> Destager::run_timer() {
     is_at_live_limit_ = space.is_at_live_limit;
     hides_much_garbage_ = hides_much_garbage(space, context_.head_usage.extent_block_count);
     update_budgets();
+    update_quiet_limit();
     if (lacks_space_for_padding_ ||
         is_padding_due(space, context_.head_usage.padding_block_count)) {
       request_all();

@@ -72,6 +72,8 @@ class Destager {
   };
 
   bool has_small_tail(const AttachmentLease& lease) const;
+  bool may_use_quiet_reserve(const AttachmentLease& lease) const;
+  void update_quiet_limit();
   size_t choose_prefix_length(const Tail& tail, bool is_due) const;
   TailUsage estimate_prefix_usage(const Tail& tail, size_t entry_count) const;
   uint32_t get_max_block_count() const;
@@ -97,6 +99,9 @@ class Destager {
   WritePacer pacer_;
   uint64_t read_cache_size_;
   uint64_t admitted_entry_count_ = 0;
+  uint64_t decayed_entry_count_ = 0;  // `admitted_entry_count_` at the last update_quiet_limit().
+  double quiet_entry_limit_ = 0;      // For AttachmentLease::recent_entry_count.
+  uint64_t reserve_entry_count_ = 0;  // Admitted since the fill has reached kMaxQuietFill.
   std::list<Entry> entries_;
   std::vector<const Entry*> running_entries_;
   // These three cover those whose session has a read lease. The others may wait for their shard

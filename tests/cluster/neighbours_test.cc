@@ -50,6 +50,16 @@ class NeighboursTest : public FaultFixture {
     return loads_.emplace_back(std::move(load));
   }
 
+  Load& add_quiet_load() { return add_load(8, {.volume_size = 256 * kKiB, .burst_rate = 200}); }
+
+  Load& add_bursty_load(uint64_t volume_size, uint32_t burst_rate) {
+    return add_load(100, {.volume_size = volume_size,
+                          .lengths = {kBlockSize, kBlockSize, kBlockSize, 8 * kKiB, 32 * kKiB},
+                          .write_fraction = 0.7,
+                          .queue_depth = 16,
+                          .burst_rate = burst_rate});
+  }
+
   // Returns the load of the small writes.
   Load& add_transfer_loads() {
     add_load(8,
@@ -152,6 +162,36 @@ TEST_F(NeighboursTest, DeviceWithAQueueOfASecondRecovers) {
   run(run_loads(1s, 2s));
 
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(small_writes.get_write_p99_ms(), 1000), "p99");
+}
+
+TEST_F(NeighboursTest, DeepQueuesFillTheBufferWithoutDelayingQuietVolumes) {
+  Load& quiet = add_quiet_load();
+  Load& busy = add_load(30, {.volume_size = 8 * kMiB, .lengths = {16 * kKiB}, .queue_depth = 128});
+  limit_disks(400 * kMiB, 1ms);
+  run(run_loads(1s, 3s));
+
+  EXPECT_LT(quiet.get_write_p99_ms(), busy.get_write_p99_ms() / 4);
+  // Each byte is written to the journal and to a chunk.
+  EXPECT_GT(2 * to_raw_bytes(busy.byte_count / 3), 400 * kMiB * 3 / 4);
+}
+
+TEST_F(NeighboursTest, BurstsBeyondTheRateOfDestagingDelayOnlyTheirVolumes) {
+  Load& quiet = add_quiet_load();
+  Load& bursty = add_bursty_load(4 * kMiB, 1600);
+  limit_disks(10'000 * kMiB, 10ms);
+  run(run_loads(1s, 2s));
+
+  EXPECT_LT(quiet.get_write_p99_ms(), bursty.get_write_p99_ms() / 4);
+}
+
+// A known issue: admitted writes and destages queue in the device.
+TEST_F(NeighboursTest, BurstsBeyondTheBandwidthOfTheDeviceDelayOnlyTheirVolumes) {
+  Load& quiet = add_quiet_load();
+  add_bursty_load(kMiB, 1000);
+  limit_disks(200 * kMiB, 1ms);
+  run(run_loads(1s, 2s));
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(quiet.get_write_p99_ms(), 100), "p99");
 }
 
 }  // namespace

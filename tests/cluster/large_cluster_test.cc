@@ -235,20 +235,26 @@ TEST_F(LargeClusterTest, StoredCopysetsSurviveRestartsAndLoseOnlyADrainedNode) {
 
   const std::vector<Copyset> adapted = run(load_copysets(cluster->make_context().cluster));
   ASSERT_EQ(adapted.size(), initial.size());
-  size_t changed_count = 0;
-  for (size_t index = 0; index < initial.size(); ++index) {
-    changed_count += adapted[index] == initial[index] ? 0 : 1;
-  }
-  // Some identifiers, which follow the order of the registrations, need one balancing replacement.
-  EXPECT_NEAR(changed_count, kCopysetsPerNode, 1);
+  NodeId drained_node;
   std::vector<CopysetMember> members;
   std::map<std::string, uint32_t> rack_indexes;
   for (const auto& [id, node] : cluster->make_context().cluster.get_storage_nodes()) {
     if (const proto::StorageNodeInfo& info = node.info; info.name() != "storage-5") {
       const uint32_t rack = rack_indexes.emplace(info.rack(), rack_indexes.size()).first->second;
       members.push_back({{id, rack, get_host_domain(id, info)}, info.space().capacity_bytes()});
+    } else {
+      drained_node = id;
     }
   }
+  std::vector<NodeId> replaced_nodes;
+  for (size_t index = 0; index < initial.size(); ++index) {
+    EXPECT_EQ(adapted[index].size(), initial[index].size());
+    std::ranges::copy_if(initial[index], std::back_inserter(replaced_nodes),
+                         [&](NodeId node) { return std::ranges::count(adapted[index], node) == 0; });
+  }
+  EXPECT_EQ(std::ranges::count(replaced_nodes, drained_node), kCopysetsPerNode);
+  // Some identifiers, which follow the order of the registrations, need one balancing replacement.
+  EXPECT_LE(replaced_nodes.size(), kCopysetsPerNode + 1);
   EXPECT_TRUE(adapted == adapt_copysets(initial, members));
   EXPECT_TRUE(write_block(client, 0, 'b'));
 }

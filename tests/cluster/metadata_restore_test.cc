@@ -153,6 +153,34 @@ TEST_F(RestoredLossTest, OldCopyIsRecognizedAfterTheRestore) {
   EXPECT_EQ(count_substitutes(), kFragmentCount);
 }
 
+class RestoredChunkLossTest : public RestoredLossTest {
+ protected:
+  // Restores a map without segments, whose only chunk was deleted after the backup.
+  void SetUp() override {
+    start_cluster();
+    ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+    destage_volume();
+    back_up();
+    execute(delete_volumes, {kVolume});
+    run_for(60s);
+  }
+};
+
+TEST_F(RestoredChunkLossTest, ChunkThatWasDeletedAfterTheBackupMakesNoDiskAnOldCopy) {
+  restart_nodes(NodeRole::kStorage);
+  restore_and_resume();
+  EXPECT_EQ(count_substitutes(), 0);
+
+  restart_nodes(NodeRole::kStorage);
+  run_for(10s);
+  EXPECT_EQ(count_substitutes(), 0);
+
+  execute(delete_volumes, {kVolume});
+  run_for(60s);
+  expect_healthy();
+  EXPECT_THAT(get_status().warnings, testing::Each(testing::Not(testing::HasSubstr("exchanged"))));
+}
+
 TEST_F(MetadataRestoreTest, ScheduleExpiresNoSnapshotWhileReclamationIsSuspended) {
   start_cluster();
   proto::SnapshotSchedule::Settings settings;

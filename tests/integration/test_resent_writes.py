@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
@@ -42,32 +43,48 @@ def add_write_records(relay_uri, connection_count):
             client.wait_for_reply(cookie)
 
 
+def wait_for_enospc(guest: Client, cookie: int, relay_log_path: Path) -> bool:
+    """Returns False if the write `cookie` succeeds before the relay has logged an ENOSPC."""
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while "writes wait until the cluster has free space" not in relay_log_path.read_text():
+        assert time.monotonic() < deadline, "the relay has got no ENOSPC"
+        if guest.poll_reply(cookie, 0.1):
+            return False
+    return True
+
+
 def test_retry_after_enospc_does_not_apply_a_partial_block_twice(start_cluster):
     """At the live limit, only the mapped first block of the guest's write is accepted."""
     cluster = start_cluster(**LIMITED_CLUSTER)
     cluster.run("volume", "create", "vm", "--size", 16 * MIB)
     uri = cluster.attach("vm", "--shared")
+    expected_data = bytes(BLOCK_SIZE) + b"w" * (MIB - BLOCK_SIZE)
     with run_separate_relay(cluster, uri) as relay_uri:
         guest, other_client = Client(relay_uri), Client(uri)
-        guest.write(0, b"a" * BLOCK_SIZE)
-        write_until_full(Client(cluster.create_attached_volume("filler", 4096 * MIB)),
-                         TIMEOUT_SECONDS)
-        time.sleep(2)  # For 1 s after an ENOSPC, the next one would precede the discard.
-        deadline = time.monotonic() + TIMEOUT_SECONDS
-        cookie = guest.begin_write(SECTOR_SIZE, b"w" * (MIB - SECTOR_SIZE))
-        # libnbd sends the payload only while it is polled.
-        assert guest.poll_until(lambda: other_client.read(SECTOR_SIZE, 1) == b"w")
-        other_client.discard(0, BLOCK_SIZE)
         [log_path] = cluster.directory.glob("relays2/*.log")
-        while "writes wait until the cluster has free space" not in log_path.read_text():
-            assert time.monotonic() < deadline, "the relay has got no ENOSPC"
-            if guest.poll_reply(cookie, 0.1):
-                pytest.skip("a new measurement has put the live data below the limit")
+        offsets = range(0, guest.size, MIB)
+        for offset in offsets:
+            guest.write(offset, b"a" * BLOCK_SIZE)
+        filler, filled_size = Client(cluster.create_attached_volume("filler", 4096 * MIB)), 0
+
+        # A new measurement can put the live data below the limit, so that a write gets no ENOSPC.
+        for offset in offsets:
+            filled_size = write_until_full(filler, TIMEOUT_SECONDS, filled_size)
+            time.sleep(2)  # For 1 s after an ENOSPC, the next one would precede the discard.
+            cookie = guest.begin_write(offset + SECTOR_SIZE, b"w" * (MIB - SECTOR_SIZE))
+            # libnbd sends the payload only while it is polled.
+            assert guest.poll_until(lambda: other_client.read(offset + SECTOR_SIZE, 1) == b"w")
+            other_client.discard(offset, BLOCK_SIZE)
+            if wait_for_enospc(guest, cookie, log_path):
+                break
+            assert other_client.read(offset, MIB) == expected_data
+        else:
+            pytest.fail(f"none of {len(offsets)} writes got ENOSPC")
         cluster.run("volume", "detach", "filler", "--force")
         cluster.run("volume", "delete", "filler", "--yes")
         guest.wait_for_reply(cookie)
 
-        assert other_client.read(0, MIB) == bytes(BLOCK_SIZE) + b"w" * (MIB - BLOCK_SIZE)
+        assert other_client.read(offset, MIB) == expected_data
 
 
 def resend_overwritten_write(start_cluster, connection_count, restarts_relay=False,

@@ -35,9 +35,9 @@ def can_read(uri: str, timeout_seconds: float, length: int = BLOCK_SIZE) -> bool
                           capture_output=True).returncode == 0
 
 
-def write_until_full(client: Client, timeout_seconds: float) -> int:
+def write_until_full(client: Client, timeout_seconds: float, start_offset: int = 0) -> int:
     """Returns the offset of the first MiB that failed or timed out."""
-    return next(offset for offset in range(0, client.size, MIB)
+    return next(offset for offset in range(start_offset, client.size, MIB)
                 if try_write(client, timeout_seconds, offset, MIB) != "ok")
 
 

@@ -249,8 +249,9 @@ TEST_F(LargeClusterTest, StoredCopysetsSurviveRestartsAndLoseOnlyADrainedNode) {
   std::vector<NodeId> replaced_nodes;
   for (size_t index = 0; index < initial.size(); ++index) {
     EXPECT_EQ(adapted[index].size(), initial[index].size());
-    std::ranges::copy_if(initial[index], std::back_inserter(replaced_nodes),
-                         [&](NodeId node) { return std::ranges::count(adapted[index], node) == 0; });
+    std::ranges::copy_if(initial[index], std::back_inserter(replaced_nodes), [&](NodeId node) {
+      return std::ranges::count(adapted[index], node) == 0;
+    });
   }
   EXPECT_EQ(std::ranges::count(replaced_nodes, drained_node), kCopysetsPerNode);
   // Some identifiers, which follow the order of the registrations, need one balancing replacement.

@@ -19,8 +19,11 @@ side, the fork won every election, and could commit nothing.
 since it contradicts such a command, and a holder of that command is [among its voters](return-after-declare-lost.md). A recovery prefers the other replicas, and the
 diagnosis of a group without a leader reports a conflict. The rules among the replicas are unchanged.
 
+With one or two vacated members, `force-quorum` then timed out after 30 s in 6 of 48 further schedules. The failed elections had raised the source's backoff, up to 58 s, and its new
+generation waited for that timer. A new generation now ends the backoff.
+
 **Rejected.** Without the voter's proof, an old leader's dropped proposal would outrank its successor's log after an ordinary election.
 
 **Limit.** A fork that release 0.4.0 has elected lists no voters, and is still preferred.
 
-**Tests.** `SurvivesAForcedQuorumIfOneCurrentDiskReturns` and `SurvivesThreeCurrentDisksBesideABlankOne`.
+**Tests.** `SurvivesAForcedQuorumIfOneCurrentDiskReturns`, `SurvivesThreeCurrentDisksBesideABlankOne` and `AForcedQuorumDoesNotWaitForTheBackoffOfFailedElections`.

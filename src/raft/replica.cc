@@ -283,6 +283,9 @@ void Replica::abandon_history(bool may_form_group) {
 
 void Replica::start_generation(uint64_t first_index, proto::Predecessor predecessor, Instant now) {
   become_follower(now);
+  if (empty_term_count_ > 1) {
+    election_timer_.restart(now);  // Ends the backoff of the earlier generation's elections.
+  }
   abandon_history(false);
   state_.hard_state.clear_was_discarded();
   *state_.hard_state.mutable_predecessor() = std::move(predecessor);

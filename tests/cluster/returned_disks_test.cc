@@ -75,7 +75,8 @@ class ReturnedDisksTest : public MetadataLossFixture {
 
   void expect_block_after_forced_quorum(char value) {
     expect_problem(Health::kUnavailable, "'caldera metadata force-quorum'");
-    const management::Context context = cluster->make_context();
+    management::Context context = cluster->make_context();
+    context.deadline = cluster->get_client().get_clock().get_time() + 30s;
     const auto plan = run(management::plan_forced_quorum(context, nullptr));
     ASSERT_TRUE(plan) << plan.error().message;
     ASSERT_TRUE(run(management::execute_recovery(context, *plan)));
@@ -158,6 +159,14 @@ TEST_P(LastWriteTest, SurvivesThreeCurrentDisksBesideABlankOne) {
   const Address address = get_process(NodeRole::kMetadata, kQuorumSize - 1).get_address();
   ASSERT_TRUE(
       run(management::declare_replicas_lost(cluster->make_context(), {format_address(address)})));
+  run_for(40s);
+  expect_block_after_forced_quorum('c');
+}
+
+// The fork needs the current disks, so many terms end without an entry.
+TEST_F(ReturnedDisksTest, AForcedQuorumDoesNotWaitForTheBackoffOfFailedElections) {
+  mount_disks(fork_without_last_write(20ms, /*has_witnesses=*/true, /*vacancy_count=*/1), 3);
+  restart_nodes(NodeRole::kMetadata);
   run_for(40s);
   expect_block_after_forced_quorum('c');
 }

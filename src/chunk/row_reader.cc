@@ -187,13 +187,26 @@ Instant RowReader::get_hedge_time(const RowRead& read) {
 
 void RowReader::hedge_late_reads() {
   const Instant now = get_cached_time();
+  HashSet<NodeId> late_nodes;
+  for (const RowRead& read : unhedged_reads_) {
+    if (now >= read.send_time_ + stripes_.get_hedge_delay(read.request_)) {
+      late_nodes.insert(read.get_node());
+    }
+  }
+  // A reconstruction that needs a late node would only lengthen the queues.
+  const auto has_timely_sources = [&](const RowRead& read) {
+    return std::ranges::count_if(read.chunk_->placement, [&](NodeId node) {
+             return late_nodes.contains(node);
+           }) <= kParityFragmentCount;
+  };
   IntrusiveList<RowRead> reads;
   reads.swap(unhedged_reads_);
   while (!reads.empty()) {
     RowRead& read = reads.front();
     reads.pop_front();
     if (now >= get_hedge_time(read)) {
-      if (stripes_.try_hedge(read.request_, to_fragment_mask(read.fragment_index_))) {
+      if (has_timely_sources(read) &&
+          stripes_.try_hedge(read.request_, to_fragment_mask(read.fragment_index_))) {
         read.fallback_.spawn(read.run_fallback(/*is_hedge=*/true));
         continue;
       }

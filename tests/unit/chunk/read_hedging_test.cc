@@ -116,6 +116,26 @@ TEST_P(ReadHedgingTest, KeepsAvoidingANodeThatStallsRepeatedly) {
   EXPECT_LE(delayed_cycle_count, 5);
 }
 
+// Returns the requests to the nodes for one read of each data fragment.
+uint64_t count_requests_with_late_nodes(uint32_t late_node_count) {
+  ObjectIoFixture fixture(kDataFragmentCount);
+  const Chunk chunk = fixture.write_chunk().value().chunk;
+  std::vector<decltype(fixture.read_row(chunk, 0))> reads;
+  for (uint32_t index = 0; index < kDataFragmentCount; ++index) {
+    fixture.get_node(chunk.placement[index]).delay = index < late_node_count ? 200ms : 0ms;
+    reads.push_back(fixture.read_row(chunk, index));
+  }
+  for (const auto& block : fixture.run(wait_for_all(std::move(reads)))) {
+    EXPECT_TRUE(block);
+  }
+  return fixture.get_read_count();
+}
+
+TEST(RowReadHedgingTest, ReconstructsOnlyIfEightNodesAreTimely) {
+  EXPECT_GT(count_requests_with_late_nodes(kParityFragmentCount), kDataFragmentCount);
+  EXPECT_EQ(count_requests_with_late_nodes(kParityFragmentCount + 1), kDataFragmentCount);
+}
+
 TEST(LargeReadHedgingTest, CommonDelayReconstructsFewReads) {
   constexpr uint32_t kRowCount = 128;
   constexpr size_t kReadCount = 64;

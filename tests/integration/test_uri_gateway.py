@@ -153,10 +153,22 @@ def test_guest_with_a_plaintext_uri_outlasts_the_change_to_tls(cluster, relay_di
     reconfigure_nodes(cluster, "gateway-0", nbd_tls="required")
     check_guest_is_served_by(cluster, guest, "gateway-1")
     reconfigure_nodes(cluster, "gateway-1", nbd_tls="required")
-    check_guest_is_served_by(cluster, guest, "gateway-0")
-    cluster.kill_nodes("gateway-0")
-    check_guest_is_served_by(cluster, guest, "gateway-1")
+    guest.write(0, b"TLS")
+    holder = find_holder(cluster, "vm")
+    [successor] = {"gateway-0", "gateway-1"} - {holder}
+    cluster.kill_nodes(holder)
+    check_guest_is_served_by(cluster, guest, successor)
 
     guest.disconnect()
 
-    check_guest_is_served_by(cluster, Client(attach_through_relay(cluster, "vm")), "gateway-1")
+    check_guest_is_served_by(cluster, Client(attach_through_relay(cluster, "vm")), successor)
+
+
+def test_guest_follows_the_change_to_tls_without_the_gateway_of_its_uri(cluster, relay_directory):
+    guest = start_guest(cluster, relay_directory)
+    cluster.kill_nodes("gateway-0")
+    check_guest_is_served_by(cluster, guest, "gateway-1")
+
+    reconfigure_nodes(cluster, "gateway-1", nbd_tls="required")
+
+    check_guest_is_served_by(cluster, guest, "gateway-1")

@@ -89,9 +89,16 @@ bool assign_gateway(const proto::AttachRequest::Item& item, AttachmentState& att
   return true;
 }
 
-// `group` is that of the attachment's gateway, which has opened it. From format version 5, an
-// active owner keeps its group, because its URI works with only one of the two TLS modes. An open
-// with TLS always applies, so that no later attach returns a plaintext URI.
+// A relay reaches such a gateway once all plaintext members have failed or have changed to TLS.
+bool is_tls_successor(const ShardState& state, const AttachmentState& attachment,
+                      const proto::OpenAttachmentRequest& request) {
+  return state.format_version >= kFormatVersion5 && !attachment.default_group.empty() &&
+         request.group() == kDefaultTlsGroup;
+}
+
+// `group` is that of the attachment's gateway or of a TLS successor, which has opened it. From
+// format version 5, an active owner keeps its group, because its URI works with only one of the two
+// TLS modes. An open with TLS always applies, so that no later attach returns a plaintext URI.
 void update_default_group(FormatVersion version, const std::string& group,
                           AttachmentState& attachment) {
   if (version < kFormatVersion5) {
@@ -296,7 +303,7 @@ Result<const AttachmentState*> authenticate_attachment(
   const AttachmentState* const attachment =
       state.attachments.find(AttachmentId(request.attachment()));
   if (attachment == nullptr || !are_secrets_equal(attachment->secret, request.secret()) ||
-      (attachment->gateway != request.gateway() && !attachment->is_at_group(request.group()))) {
+      (attachment->gateway != request.gateway() && !is_group_member(state, *attachment, request))) {
     return make_error(ErrorCode::kFenced, "attachment {} of shard {} is not current at gateway {}",
                       request.attachment(), state.shard, request.gateway());
   }
@@ -305,7 +312,7 @@ Result<const AttachmentState*> authenticate_attachment(
 
 bool is_group_member(const ShardState& state, const AttachmentState& attachment,
                      const proto::OpenAttachmentRequest& request) {
-  return attachment.is_at_group(request.group()) ||
+  return attachment.is_at_group(request.group()) || is_tls_successor(state, attachment, request) ||
          (state.format_version >= kFormatVersion5 && !attachment.default_group.empty() &&
           attachment.gateway == request.gateway());
 }
@@ -362,7 +369,8 @@ Result<proto::OpenAttachmentResponse> open_attachment(ShardState& state,
     clients = {.last = clients.last};
   }
   if (state.format_version >= kFormatVersion4 &&
-      state.attachments.get(id).gateway == request.gateway()) {
+      (state.attachments.get(id).gateway == request.gateway() ||
+       is_tls_successor(state, state.attachments.get(id), request))) {
     update_default_group(state.format_version, request.group(), state.attachments.get_mutable(id));
   }
   proto::OpenAttachmentResponse response = describe_lease(state, state.attachments.get(id));

@@ -78,7 +78,15 @@ receive exactly the inputs of a migration without a fault. So only the last rule
 **A direct client's resend with `--shared`.** It has the bytes of a new write of the same data, on a new connection. Dropping it would lose that write.
 
 **A direct waiter that was killed** looks like one whose connection was reset, and which resends its write later. If its close ended the wait,
-the owner's next write would not fence it, and the resent write could replace that one. So its URI stays fenced.
+the owner's next write would not fence it, and the resent write could replace that one. So its URI stays fenced. A build that ended the wait passed
+`test_uri_of_a_killed_waiter_is_not_fenced`. But after a proxy had closed the connection of a waiting QEMU, and the owner had written and closed, the resent write replaced the owner's.
+
+**A direct destination in a group** fails its first write unless it reconnects. A build that accepted the TCP acknowledgement there passed
+`test_migration_of_a_direct_guest_without_reconnect_delay`, and failed the two cases of `DelayedWriteFixture` that require the close behind a forwarder.
+It was dropped, because a forwarder or a load balancer [acknowledges for a dead client](bugs/delayed-first-write.md), and a gateway cannot detect the latter.
+
+**An owner whose host has died** sends as little as an idle one, or as the source of a post-copy migration. `NO_EXPLICIT_RELEASE` in `ownership.pml` frees the lock of a silent
+owner, and two guests then write. `known_issues/test_silent_owner.py` shows the wait.
 
 **Two direct clients of one URI** look like one client that reconnects, unless [their addresses differ](bugs/displaced-client-of-one-uri.md).
 

@@ -74,7 +74,9 @@ running guest, and that relay keeps its records until then.
 
 ## Open
 
-- The store does not hold the listening socket, so libvirt cannot start a domain while its relay is down.
+- The store does not hold the listening socket, so libvirt cannot start a domain while its relay is down. Holding it was not built, after one
+  experiment: beside a process that only listens on that path, a relay of 0.4.0 exits with "Address already in use". A return to that release would then hang the running guests,
+  to spare a starting one the 100 ms in which systemd restarts its relay. It would not cover a kill of both processes either.
 
 ## Wrong guesses
 

@@ -19,7 +19,7 @@ group: once all have left, it is the only one that the older URIs can use.
 
 **What remains.** A URI that was printed before its gateway failed needs `--failover-address` on a host that knows
 no other gateway. For a client of `relay add` or OpenStack, `node remove` still asks for `--force` unless the volume is open elsewhere: the cluster cannot tell
-that it has a relay. After a change of `nbd_tls`, a volume joins the new default group only at an open with TLS or without an active owner.
+that it has a relay.
 
 **Cost.** The first three need format 5. After a removal, or an attach while the gateway is down, a host
 with an older URI of the attachment gets a second relay.

@@ -25,4 +25,7 @@ second while requests are outstanding, so reads that succeed no longer hide `EAG
 
 **What remains.** Only a member that forwards a connection takes over, so a client without a relay that is connected to the holder itself waits.
 
+**A failed attempt.** An isolated holder closed its direct connections. The client of the expected failure then got `ENOTCONN` instead of waiting, and
+`HolderStaysWhileNoMemberReachesTheStorageNodes` failed. NBD does not tell a server whether its client reconnects.
+
 **Tests.** Four cases of `GroupFailoverTest`, and `test_guest_leaves_a_holder_that_reaches_no_storage_node`. Its case without a relay is expected to fail.

@@ -17,5 +17,8 @@ The holder and the shard leader both need this release.
 **What remains.** While the holder has a connection of the writer, even a dead one, another URI waits for the link between the members. So does
 a client that the holder has no relay connection of, until the holder closes the volume, 30 s after its last connection.
 
+**A failed attempt.** With any client that is not fenced allowed to replace an idle holder, the expected failure passed, and
+`MigrationDestinationDoesNotReplaceTheHolderOfItsIdleSource` failed: the move closes the connection of an owner that may be unable to reconnect.
+
 **Tests.** The `RestartedGuest`, `MigratedGuest` and `MigrationDestination` cases of `GroupFailoverTest`.
 `test_migration_destination_reads_behind_a_cut_link` is expected to fail.

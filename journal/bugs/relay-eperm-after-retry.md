@@ -11,5 +11,8 @@ Found by a model testing the clients.
 **Still open.** C6 promises a closed connection instead. QEMU would then resend the write as a new request, and get EPERM for it, or
 wait for a revoked export until its `reconnect-delay` ends.
 
+**A failed attempt.** With that close, the expected failure passed. But when a handover preceded the retry, `qemu-io` with the printed settings got `EPERM` for a write
+that a reader had already seen. The request fails either way, and only `EIO` is true of a write that may have been applied, or that the fence has interrupted.
+
 **Tests.** `DelayedWriteFixture.RelayReportsEioForAnAppliedWriteWhoseRetryIsRefused`. `ReconnectingClientTest.RetriesARefusalUnlessTheExportIsRevoked`
 expected the wrong answer, and now checks both.

@@ -11,6 +11,7 @@ That includes the 30 s after the last client has closed, and an attach whose `--
 
 **Fix.** After `ERR_TLS_REQD`, a relay with the cluster's authority repeats the attempt with TLS, and starts with TLS from then on. It first tries every other address,
 because a gateway cannot forward to a holder in the other mode, and because an open with TLS moves the volume to the other default group, away from its plaintext clients.
+From format version 5, any default gateway with TLS may open such a volume, because the URI's may be down or removed.
 
 **What remains.** `known_issues/test_tls_on_last_gateway.py` shows these cases.
 
@@ -18,6 +19,5 @@ because a gateway cannot forward to a holder in the other mode, and because an o
 |---|---|
 | The relay has no authority. | It would have to trust any certificate. |
 | TLS is turned off. | A client must not fall back to plaintext. A gateway without TLS could accept `STARTTLS`, but would forward that connection in plaintext. |
-| The URI's gateway is down. | Only its open moves the volume to the other default group. Not tried. |
 
-**Test.** `test_guest_with_a_plaintext_uri_outlasts_the_change_to_tls`.
+**Tests.** `test_guest_with_a_plaintext_uri_outlasts_the_change_to_tls`, `test_guest_follows_the_change_to_tls_without_the_gateway_of_its_uri`.

@@ -13,7 +13,7 @@ from harness.waiting import TIMEOUT_SECONDS
 
 
 @pytest.mark.parametrize("is_displaced", [False, pytest.param(True, marks=expect_failure(
-    "a connection does not say which client of its URI has opened it"))])
+    "a connection does not say which client of its URI has opened it", is_strict=True))])
 def test_only_the_writer_of_a_shared_uri_can_reconnect_and_write(start_cluster, is_displaced):
     cluster = start_cluster(**SMALL_CLUSTER)
     uri = cluster.create_attached_volume("vm", MIB)

@@ -18,7 +18,7 @@ from test_hypervisor_settings import attach_through_relay
 @needs_root
 @pytest.mark.parametrize("is_metadata_cut, has_relay", [
     (True, True), (False, True), pytest.param(False, False, marks=expect_failure(
-        "only a member that forwards a connection replaces the holder"))])
+        "only a member that forwards a connection replaces the holder", is_strict=True))])
 def test_guest_leaves_a_holder_that_reaches_no_storage_node(start_cluster, is_metadata_cut,
                                                             has_relay):
     cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
@@ -35,7 +35,8 @@ def test_guest_leaves_a_holder_that_reaches_no_storage_node(start_cluster, is_me
 
 @pytest.mark.parametrize("is_moved, has_relay", [
     (False, True), (True, True), pytest.param(True, False, marks=expect_failure(
-        "a write that a direct client resends is indistinguishable from a new one"))])
+        "a write that a direct client resends is indistinguishable from a new one",
+        is_strict=True))])
 def test_move_does_not_apply_a_shared_write_twice(start_cluster, is_moved, has_relay):
     cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
     with run_routed_group(cluster):

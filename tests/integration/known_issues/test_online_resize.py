@@ -23,7 +23,7 @@ def resize_guest(cluster, guest):
     return cluster.run("guest", "resize", "--qmp", guest.qmp_path, expected_status=None)
 
 
-@expect_failure("QEMU refuses block_resize for a read-only node")
+@expect_failure("QEMU refuses block_resize for a read-only node", is_strict=True)
 def test_read_only_disk_grows(cluster):
     arguments = re.sub(r"driver=(nbd|raw),", r"\g<0>read-only=on,",
                        cluster.attach("vm", "--format=qemu"))
@@ -34,7 +34,7 @@ def test_read_only_disk_grows(cluster):
         check_promise(sizes == [32 * MIB], f"the disk sizes are {sizes}")
 
 
-@expect_failure("blockdev-reopen resets the offset of a raw node")
+@expect_failure("blockdev-reopen resets the offset of a raw node", is_strict=True)
 def test_disk_with_an_offset_grows(cluster):
     arguments = cluster.attach("vm", "--format=qemu")
     with run_qemu(arguments.replace("driver=raw,", f"driver=raw,offset={8 * MIB},")) as guest:
@@ -44,7 +44,7 @@ def test_disk_with_an_offset_grows(cluster):
         check_promise(get_disk_sizes(guest) == [24 * MIB], result.stderr)
 
 
-@expect_failure("the destination keeps the size of its NBD handshake")
+@expect_failure("the destination keeps the size of its NBD handshake", is_strict=True)
 @pytest.mark.parametrize("has_started", [True, False], ids=["running", "waiting"])
 def test_disk_grows_during_a_migration(cluster, has_started):
     with (run_qemu(cluster.attach("vm", "--format=qemu")) as source,

@@ -11,7 +11,7 @@ from test_reused_addresses import move_gateway
 
 
 @pytest.mark.previous_release
-@expect_failure("a socket path of release 0.4.0 does not identify its cluster")
+@expect_failure("a socket path of release 0.4.0 does not identify its cluster", is_strict=True)
 def test_socket_path_of_release_0_4_0_reaches_no_later_cluster(start_cluster, scratch_directory):
     with run_release("0.4.0", scratch_directory, **SMALL_CLUSTER) as old_cluster:
         old_cluster.run("volume", "create", "vm", "--size", MIB)

@@ -24,7 +24,7 @@ def measure_destaged_bytes(cluster, *names):
     return cluster.get_status()["raw_used_bytes"]
 
 
-@expect_failure("a tail of one block becomes a chunk of 88 KiB")
+@expect_failure("a tail of one block becomes a chunk of 88 KiB", is_strict=True)
 def test_small_tails_take_little_space(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
 
@@ -32,7 +32,7 @@ def test_small_tails_take_little_space(start_cluster):
     check_promise(used_bytes < 100 * 4 * BLOCK_SIZE, f"100 blocks take {used_bytes} bytes")
 
 
-@expect_failure("the lost blocks stay referenced until every clone is flattened")
+@expect_failure("the lost blocks stay referenced until every clone is flattened", is_strict=True)
 def test_loss_ends_although_copies_of_all_clones_do_not_fit(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER | {"storage_nodes": 12})
     volume = create_filled_volume(cluster)

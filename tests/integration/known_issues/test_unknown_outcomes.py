@@ -24,7 +24,8 @@ def check_connection_closes(client, cookie):
     check_promise(is_closed, f"the applied write got {outcome}")
 
 
-@expect_failure("an older connection that was closed would resend its write, which would win")
+@expect_failure("an older connection that was closed would resend its write, which would win",
+                is_strict=True)
 def test_newer_connection_of_a_client_closes_the_older_one_within_a_large_write(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
     uri = cluster.create_attached_volume("vm", 32 * MIB)
@@ -39,7 +40,8 @@ def test_newer_connection_of_a_client_closes_the_older_one_within_a_large_write(
     check_connection_closes(older_client, cookie)
 
 
-@expect_failure("a relay cannot know whether the first attempt of a refused retry was applied")
+@expect_failure("a relay cannot know whether the first attempt of a refused retry was applied",
+                is_strict=True)
 def test_relay_closes_the_connection_after_a_refused_retry(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
     reader = Client(cluster.create_attached_volume("vm", MIB))
@@ -55,7 +57,7 @@ def test_relay_closes_the_connection_after_a_refused_retry(start_cluster):
         check_connection_closes(guest, cookie)
 
 
-@expect_failure("16,384 newer records evict the record of an unanswered write")
+@expect_failure("16,384 newer records evict the record of an unanswered write", is_strict=True)
 def test_resent_shared_write_succeeds_after_the_eviction_of_its_record(start_cluster):
     outcome = resend_overwritten_write(start_cluster, connection_count=200)
     assert outcome in ("ok", "EIO")

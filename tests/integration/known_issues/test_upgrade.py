@@ -7,7 +7,8 @@ from harness.stored_state import extract_fixture
 from test_stored_state import lock_addresses
 
 
-@expect_failure("release 0.1.0 records no vacancy, so the groups wait for the dead node")
+@expect_failure("release 0.1.0 records no vacancy, so the groups wait for the dead node",
+                is_strict=True)
 def test_upgrade_tolerates_a_dead_metadata_node(scratch_directory):
     uri = extract_fixture("0.1.0", scratch_directory)["uris"]["old-clone"]
     cluster = Cluster(scratch_directory)

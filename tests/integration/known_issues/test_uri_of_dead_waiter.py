@@ -8,7 +8,7 @@ from harness.waiting import TIMEOUT_SECONDS
 from test_dead_waiter import kill_waiting_guest
 
 
-@expect_failure("a closed connection does not end the wait of its client")
+@expect_failure("a closed connection does not end the wait of its client", is_strict=True)
 def test_uri_of_a_killed_waiter_is_not_fenced(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
     source = Client(cluster.create_attached_volume("vm", MIB))

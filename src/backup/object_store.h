@@ -21,7 +21,6 @@ class ObjectStore {
   virtual std::string format_address(const std::string& name) const = 0;
 
   // Atomic. Fails with kAlreadyExists, also if a retry finds the object of its first attempt.
-  // Some stores replace the object instead: see Repository::check_conditional_creation().
   virtual Status create_object(const std::string& name, std::string_view contents,
                                std::stop_token stop) = 0;
 

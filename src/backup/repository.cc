@@ -78,29 +78,16 @@ Task<Status> Repository::claim_for_cluster(std::string cluster_uuid) {
   }
   CO_RETURN_IF_ERROR(stored);
   CO_RETURN_IF_ERROR(check_same_cluster(*this, stored->cluster_uuid(), cluster_uuid));
-  CO_RETURN_IF_ERROR(co_await probe_conditional_creation(descriptor));
+  const Status probe = co_await create_object(kDescriptorName, descriptor.SerializeAsString());
+  if (!has_error(probe, ErrorCode::kAlreadyExists)) {
+    CO_RETURN_IF_ERROR(probe);
+    co_return make_error(ErrorCode::kUnsupported,
+                         "the server of {} ignores the header If-None-Match, without which two "
+                         "writers could damage a backup; Ceph 16 does so in a versioned bucket",
+                         format_address());
+  }
   cluster_uuid_ = std::move(cluster_uuid);
   co_return Status();
-}
-
-Task<Status> Repository::probe_conditional_creation(const format::Descriptor& stored) {
-  const Status status = co_await create_object(kDescriptorName, stored.SerializeAsString());
-  if (!has_error(status, ErrorCode::kAlreadyExists)) {
-    CO_RETURN_IF_ERROR(status);
-  }
-  has_conditional_creation_ = !status;
-  co_return Status();
-}
-
-Task<Result<bool>> Repository::check_conditional_creation() {
-  if (!has_conditional_creation_) {
-    const auto stored = co_await read_message<format::Descriptor>(kDescriptorName);
-    if (!is_descriptor_unreadable(stored)) {
-      CO_RETURN_IF_ERROR(stored);
-      CO_RETURN_IF_ERROR(co_await probe_conditional_creation(*stored));
-    }
-  }
-  co_return has_conditional_creation_.value_or(false);
 }
 
 Task<std::shared_ptr<const std::string>> Repository::encode_plaintext(std::string name,

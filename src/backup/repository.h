@@ -27,14 +27,12 @@ class Repository {
   // Fails unless the store has a repository with this key.
   Task<Status> check_readable();
 
-  // Creates the repository if there is none. Fails with kConflict if it belongs to another cluster.
+  // Creates the repository if there is none. Fails with kConflict if it belongs to another cluster,
+  // and with kUnsupported if the store overwrites objects.
   Task<Status> claim_for_cluster(std::string cluster_uuid);
 
   // Empty before claim_for_cluster().
   const std::string& get_cluster_uuid() const { return cluster_uuid_; }
-
-  // Returns whether create_object() is known to fail for an object that exists.
-  Task<Result<bool>> check_conditional_creation();
 
   std::string format_address(const std::string& name = "") const {
     return store_->format_address(name);
@@ -75,7 +73,6 @@ class Repository {
                                                             std::string plaintext);
   Task<Status> write_object(WriteMethod method, std::string name,
                             std::shared_ptr<const std::string> encoded);
-  Task<Status> probe_conditional_creation(const format::Descriptor& stored);
   // Returns nullopt if no manifest is intact.
   Task<Result<std::optional<format::Manifest>>> read_any_manifest();
   Task<> wait_for_bandwidth(uint64_t byte_count);
@@ -84,7 +81,6 @@ class Repository {
   EncryptionKey key_;
   BlockingExecutor& executor_;
   std::string cluster_uuid_;
-  std::optional<bool> has_conditional_creation_;  // Absent before a probe.
   Semaphore window_{kWindowSize};
   Semaphore pacing_mutex_{1};
   uint64_t bytes_per_second_ = 0;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "backup/exclusive_creation.h"
 #include "backup/object_listing.h"
 #include "backup/region_index.h"
 
@@ -236,13 +235,8 @@ void expire_oldest_backups(format::Manifest& manifest, uint32_t keep_count) {
 Task<Status> commit_manifest(Repository& repository, VolumeHistory& history,
                              format::Manifest manifest) {
   const uint64_t sequence = history.get_sequence() + 1;
-  CO_ASSIGN_OR_RETURN(const bool is_conditional, co_await repository.check_conditional_creation());
-  Task<Status> creation =
-      is_conditional ? repository.create_object(format_manifest_name(history.volume_id, sequence),
-                                                manifest.SerializeAsString())
-                     : create_manifest_by_ballot(repository, history.volume_id, sequence,
-                                                 manifest.SerializeAsString());
-  const Status status = co_await std::move(creation);
+  const Status status = co_await repository.create_object(
+      format_manifest_name(history.volume_id, sequence), manifest.SerializeAsString());
   if (has_error(status, ErrorCode::kAlreadyExists)) {
     co_return make_concurrency_error(repository, history.volume_id);
   }

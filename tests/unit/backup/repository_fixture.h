@@ -22,10 +22,9 @@ class MemoryStore final : public ObjectStore {
   Status create_object(const std::string& name, std::string_view contents,
                        std::stop_token /*stop*/) override {
     RETURN_IF_ERROR(inject_failure());
-    if (objects.contains(name) && !overwrites_objects) {
+    if (!objects.emplace(name, contents).second && !overwrites_objects) {
       return make_error(ErrorCode::kAlreadyExists, "{} exists", name);
     }
-    objects[name] = contents;
     ++creation_count;
     return inject_failure();
   }

@@ -194,7 +194,7 @@ TEST_F(RepositoryTest, DamagedNewestManifestStopsWritersButNotRestores) {
   EXPECT_EQ(expect_all_backups_restore().size(), 2);
 }
 
-TEST_F(RepositoryTest, RefusesAnotherClusterAndAnotherKey) {
+TEST_F(RepositoryTest, RefusesAnotherClusterAnotherKeyAndAStoreThatOverwrites) {
   EXPECT_TRUE(has_error(run(repository.claim_for_cluster("other")), ErrorCode::kConflict));
   Repository other(store, {2}, executor);
   EXPECT_TRUE(has_error(run(other.check_readable()), ErrorCode::kPermissionDenied));
@@ -211,6 +211,8 @@ TEST_F(RepositoryTest, RefusesAnotherClusterAndAnotherKey) {
   ASSERT_TRUE(run(repository.create_object("repository", descriptor.SerializeAsString())));
   ASSERT_TRUE(run(repository.claim_for_cluster("other")));
   EXPECT_TRUE(has_error(run(back_up(take_snapshot())), ErrorCode::kConflict));
+  store->overwrites_objects = true;
+  EXPECT_TRUE(has_error(run(repository.claim_for_cluster("other")), ErrorCode::kUnsupported));
 }
 
 TEST_F(RepositoryTest, ManifestsOutrankADamagedDescriptorAndOneWithAnotherKey) {
@@ -338,31 +340,16 @@ TEST_F(RepositoryTest, ExpiryDeletesTheObjectsOfAFailedBackupAndBlocksNoLaterOne
   EXPECT_EQ(expect_all_backups_restore().size(), 2);
 }
 
-// The parameter tells whether the store overwrites objects.
-class ConcurrentWritersTest : public testing::TestWithParam<bool> {
- protected:
-  static void configure_store(RepositoryFixture& fixture) {
-    fixture.store->overwrites_objects = GetParam();
-    ASSERT_TRUE(fixture.run(fixture.repository.claim_for_cluster("cluster")));
-  }
-};
-
-INSTANTIATE_TEST_SUITE_P(Stores, ConcurrentWritersTest, testing::Bool());
-
-TEST_P(ConcurrentWritersTest, TenWritersSucceed) {
-  RepositoryFixture fixture;
-  configure_store(fixture);
+TEST_F(RepositoryTest, TenConcurrentWritersSucceed) {
   std::vector<Task<Result<CreatedBackup>>> writers;
   for (int index = 0; index < 10; ++index) {
-    fixture.write_blocks(index, 1);
-    writers.push_back(fixture.back_up(fixture.take_snapshot()));
+    write_blocks(index, 1);
+    writers.push_back(back_up(take_snapshot()));
   }
-  for (const Result<CreatedBackup>& result : fixture.run(wait_for_all(std::move(writers)))) {
+  for (const Result<CreatedBackup>& result : run(wait_for_all(std::move(writers)))) {
     EXPECT_TRUE(result);
   }
-  EXPECT_EQ(fixture.expect_all_backups_restore().size(), 10);
-  ASSERT_TRUE(fixture.run(fixture.back_up(fixture.take_snapshot())));
-  EXPECT_EQ(fixture.store->count_objects("ballots/"), 0);
+  EXPECT_EQ(expect_all_backups_restore().size(), 10);
 }
 
 TEST_F(RepositoryTest, MissingNameEntryIsReportedUntilAFullBackup) {
@@ -446,11 +433,10 @@ Task<uint64_t> run_writers(RepositoryFixture& fixture) {
   co_return success_count;
 }
 
-TEST_P(ConcurrentWritersTest, NeverDeleteWhatARetainedBackupNeeds) {
+TEST(ConcurrentWritersTest, NeverDeleteWhatARetainedBackupNeeds) {
   for (uint64_t seed = 1; seed <= 40 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     RepositoryFixture fixture(seed);
-    configure_store(fixture);
     std::mt19937_64& random = fixture.random;
     fixture.executor.draw_delay = [&] { return random() % (random() % 25 == 0 ? 3000 : 10) * 1ms; };
     fixture.store->should_fail = [&] { return random() % 200 == 0; };

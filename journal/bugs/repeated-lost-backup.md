@@ -6,7 +6,10 @@
 
 **Cause.** A backup that the manifest lists counted as complete.
 
-**Fix.** The command lists its objects, downloads the packs with a changed ETag, and fails with the advice to take a new snapshot. `backup expire` makes the same check.
-A worker skips such a snapshot, because a failure would block the volume's later backups, which replace the pack.
+**Fix.** The command lists its objects, and downloads the packs whose ETag has changed or is unrecorded. If one is lost, a new backup of the snapshot replaces the entry.
+`backup expire` makes the same check.
 
-**Test.** `test_repeated_lost_backup.py`.
+The first fix only failed with an error. A worker then either recorded the lost backup as made, or would have blocked the volume's later ones.
+It also trusted manifests of 0.4.0, which have no ETags, so `expire` deleted a good backup for a truncated one. A model that tested it found both.
+
+**Tests.** `test_repeated_lost_backup.py`, `RepetitionReplacesALostBackupAndLeaksNothing`, `ExpiryVerifiesABackupWithoutEtagDigests`.

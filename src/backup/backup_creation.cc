@@ -64,6 +64,7 @@ class BackupUpload {
     for (const auto& [id, etag] : leftovers_) {
       *manifest_.add_garbage() = make_reference(id);
     }
+    remove_lost_backup();
     *manifest_.add_backups() = backup_;
     correct_future_times(manifest_);
     CO_RETURN_IF_ERROR(co_await expire_displaced_backups());
@@ -87,6 +88,21 @@ class BackupUpload {
     std::string id;
     format::Region* pack_region = nullptr;  // In `manifest_`. Null for an index.
   };
+
+  // Removes an earlier backup of the same snapshot. Its predecessor may use its superseded objects.
+  void remove_lost_backup() {
+    auto& backups = *manifest_.mutable_backups();
+    const auto lost =
+        std::ranges::find(backups, backup_.snapshot_name(), &format::Backup::snapshot_name);
+    if (lost != backups.end()) {
+      (lost == backups.begin() ? manifest_.mutable_garbage()
+                               : std::prev(lost)->mutable_superseded_objects())
+          ->MergeFrom(lost->superseded_objects());
+      manifest_.mutable_corrected_times_ms()->erase(lost->sequence());
+      base_ = nullptr;
+      backups.erase(lost);
+    }
+  }
 
   // The upload has listed only its own objects, and a backup of a newer snapshot may lack some.
   Task<Status> expire_displaced_backups() {
@@ -369,19 +385,21 @@ Task<Result<CreatedBackup>> attempt_backup(Repository& repository, SnapshotSourc
   CO_ASSIGN_OR_RETURN(const format::Backup* backup,
                       find_existing_backup(repository, history, snapshot));
   if (backup != nullptr) {
+    const Status status = co_await check_objects_listed(repository, *backup);
+    CO_RETURN_IF_ERROR(co_await confirm_history(repository, history));
+    if (is_object_lost(status)) {
+      log_warning("lost backup is replaced", {{"error", status.error()}});
+      backup = nullptr;
+    } else {
+      CO_RETURN_IF_ERROR(status);
+    }
+  }
+  if (backup != nullptr) {
     if (options.is_full && backup->is_incremental()) {
       co_return make_error(ErrorCode::kAlreadyExists,
                            "{}@{} already has an incremental backup: take a new snapshot",
                            snapshot.volume_name(), snapshot.snapshot_name());
     }
-    const Status status = co_await check_objects_listed(repository, *backup);
-    CO_RETURN_IF_ERROR(co_await confirm_history(repository, history));
-    if (is_object_lost(status)) {
-      co_return make_error(ErrorCode::kAlreadyExists,
-                           "{}@{} already has a backup, which is lost: take a new snapshot; {}",
-                           snapshot.volume_name(), snapshot.snapshot_name(), status.error());
-    }
-    CO_RETURN_IF_ERROR(status);
   } else {
     if (std::cmp_greater_equal(history.manifest.backups_size(), kMaxBackupCount)) {
       co_return make_error(ErrorCode::kNoSpace, "volume '{}' has the limit of {} backups",

@@ -28,7 +28,7 @@ struct CreatedBackup {
 // for those that an earlier attempt has uploaded. It also uploads the blocks of objects that the
 // repository has lost, and of damaged packs: it downloads those whose ETag has changed, and each
 // other one once in 30 days. It may be cancelled at any point. Fails with kAlreadyExists if another
-// snapshot of the volume has a backup of that name, or if its own is lost.
+// snapshot of the volume has a backup of that name. A lost backup of the same snapshot is replaced.
 Task<Result<CreatedBackup>> create_backup(Repository& repository, SnapshotSource& source,
                                           CreationOptions options);
 

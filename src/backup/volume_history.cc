@@ -206,7 +206,7 @@ Task<Status> check_objects_listed(Repository& repository, const format::Backup& 
       CO_RETURN_IF_ERROR(co_await listing.check_listed(pack.object()));
       etag_digest += listing.compute_etag_digest(pack.object());
     }
-    if (region.etag_digest() != 0 && region.etag_digest() != etag_digest) {
+    if (region.etag_digest() != etag_digest) {
       for (const format::Pack& pack : index.packs()) {
         CO_RETURN_IF_ERROR(
             co_await repository.read_object(format_data_name(backup.volume_id(), pack.object())));

@@ -284,6 +284,42 @@ TEST_F(RepositoryTest, LateBackupDoesNotDisplaceASnapshotWithAFutureTime) {
   EXPECT_THAT(expect_all_backups_restore(), ElementsAre(newest, late));
 }
 
+TEST_F(RepositoryTest, RepetitionReplacesALostBackupAndLeaksNothing) {
+  std::vector<std::string> names;
+  for (uint64_t night = 0; night < 3; ++night) {
+    write_blocks(night * kRegionBlockCount, 10);
+    write_blocks(2 * uint64_t{kRegionBlockCount} + 100, 100);
+    names.push_back(back_up_after(1s, 3));
+  }
+  const auto intact = store->objects;
+  for (const auto& [object, contents] : intact) {
+    store->objects = intact;
+    store->objects.erase(object.starts_with("data/") ? object : "");
+    for (const std::string& name : names) {
+      ASSERT_TRUE(run(back_up(name)));
+    }
+    EXPECT_THAT(expect_all_backups_restore(), testing::UnorderedElementsAreArray(names)) << object;
+    for (const uint32_t keep_count : {3, 2, 1}) {
+      back_up_after(1s, keep_count);
+      expect_all_backups_restore();
+    }
+    EXPECT_EQ(delete_leaked_objects(), 0) << object;
+  }
+}
+
+TEST_F(RepositoryTest, ExpiryVerifiesABackupWithoutEtagDigests) {
+  for (int night = 0; night < 2; ++night) {
+    write_blocks(0, 10);
+    back_up_after(1s, 2);
+  }
+  const std::string name = format_manifest_name(kVolumeId, 2);
+  auto manifest = run(repository.read_message<format::Manifest>(name)).value();
+  manifest.mutable_regions(0)->clear_etag_digest();
+  store->objects[name] = encode_object({1}, name, manifest.SerializeAsString());
+  std::prev(store->objects.lower_bound("manifests/"))->second.resize(100);
+  EXPECT_TRUE(has_error(run(expire_backups(repository, kVolumeId, 1)), ErrorCode::kCorrupt));
+}
+
 TEST_F(RepositoryTest, TruncatedObjectsOfAnEarlierAttemptAreReplaced) {
   for (uint64_t block = 0; block < 4000; block += 2) {
     write_blocks(block, 1);

@@ -9,6 +9,6 @@
 **Fix.** It reports the link until a ping succeeds, or the node is drained or replaced.
 
 A node that was down at the gateway's start also counted as tested. The report now lists such nodes after its marker, the gateway pings them when they return,
-and the guards wait while one of them is up. Reporting them as unreachable would have lowered the health after each start.
+and the guards wait while one of them is up. Reporting them as unreachable would have lowered the health after each start. The commands of 0.4.0 read them so, and therefore the list needs format 5.
 
 **Test.** `test_reboot_does_not_hide_a_cut_link`.

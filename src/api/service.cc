@@ -92,8 +92,9 @@ Task<HttpResponse> run_with_key(management::Context context, const Route& route,
                                 const Json& arguments, std::string key, std::string key_scope,
                                 Operation operation) {
   // nlohmann::json sorts the members, so their order in the request does not matter.
-  const std::string description =
-      std::string(route.operation_id) + format_json(Json(nlohmann::json(arguments)));
+  nlohmann::json parameters(arguments);
+  parameters.erase(kTokenNameArgument);  // A retry may follow the token's replacement.
+  const std::string description = std::string(route.operation_id) + format_json(Json(parameters));
   const auto message = co_await management::run_idempotently(
       context, std::move(key), description,
       std::bind_front(run_attempt, std::cref(route), std::cref(operation)), std::move(key_scope));

@@ -75,7 +75,10 @@ std::vector<NodeId> StorageLinkMonitor::list_unreachable_nodes() const {
   }
   if (untested_nodes_ && untested_nodes_->empty()) {
     nodes.emplace_back(kCompleteLinkReportMarker);
-    nodes.insert(nodes.end(), deferred_nodes_.begin(), deferred_nodes_.end());
+    // The commands of release 0.4.0 would report these as unreachable.
+    if (cluster_.get_format_version() >= kFormatVersion5) {
+      nodes.insert(nodes.end(), deferred_nodes_.begin(), deferred_nodes_.end());
+    }
   }
   return nodes;
 }

@@ -73,3 +73,12 @@ def test_killed_restart_can_be_resumed(cluster, scratch_directory):
     cluster.run(*RESTART, "--from", "rack-3", "--exec", "true")
 
     assert not list_reserved_nodes(cluster)
+
+
+def test_keyed_reservation_can_be_retried_with_another_token(cluster):
+    for name in "old", "new":
+        token = cluster.run("token", "create", name).stdout.strip()
+        response = ApiClient(cluster).send_request(
+            "PUT", "/v1/nodes/storage-0/maintenance", '{"duration_seconds": 600}',
+            {"Authorization": f"Bearer {token}", "Idempotency-Key": "key"})
+        assert response.status == 204, response.text

@@ -252,20 +252,39 @@ Status export_volume(ShardState& state, VolumeId id, const records::ExportVolume
   return {};
 }
 
+// Returns, for each map, the smallest size that shows it. It has no data beyond that size.
+std::vector<uint64_t> list_min_sizes(const records::MovedVolume& moved) {
+  std::vector<uint64_t> sizes(moved.maps_size(), UINT64_MAX);
+  sizes.at(moved.volume().map()) = moved.volume().size_bytes();
+  for (const records::VolumeRecord::Snapshot& snapshot : moved.volume().snapshots()) {
+    sizes.at(snapshot.map()) = std::min(sizes.at(snapshot.map()), snapshot.size_bytes());
+  }
+  return sizes;
+}
+
 // Returns the identifier of the first map.
 MapId import_maps(ShardState& state, const records::MovedVolume& moved) {
   const MapId first_id(moved.maps_size() == 1
                            ? state.last_identifier + 1
                            : round_up(state.last_identifier + 1, kSiblingGroupSize));
   state.last_identifier = first_id.value + moved.maps_size() - 1;
+  const std::vector<uint64_t> sizes = list_min_sizes(moved);
+  MapId first_sibling;
   for (MapId id = first_id; const records::MovedVolume::Map& map : moved.maps()) {
+    // A flattening ends at the size of its map, so no ancestor may have data beyond the size of any
+    // descendant. A snapshot that is smaller than its predecessor therefore starts new siblings.
+    if (const size_t index = id.value - first_id.value;
+        state.format_version >= kFormatVersion5 &&
+        (index == 0 || sizes[index] < sizes[index - 1])) {
+      first_sibling = id;
+    }
     state.maps.insert(
         id, {.id = id,
              .block_count = map.block_count(),
              .range_block_count = map.range_block_count(),
              .parent = map.has_parent() ? std::optional(from_proto(map.parent())) : std::nullopt,
              .pin_owner = VolumeId(map.pin_owner()),
-             .first_sibling = state.format_version >= kFormatVersion5 ? first_id : MapId(),
+             .first_sibling = first_sibling,
              .chain_depth = map.chain_depth(),
              .is_writable = id == first_id + moved.volume().map(),
              .epoch = Epoch(map.epoch()),

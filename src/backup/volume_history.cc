@@ -9,13 +9,23 @@
 namespace caldera::backup {
 namespace {
 
-// An S3 server refuses the signature of a writer whose clock is further from its own.
-constexpr Duration kMaxClockSkew = 15min;
+// A smaller error, such as a wrong time zone, only delays the expiry. The writer's own is far
+// smaller, or the S3 server would refuse its signature.
+constexpr Duration kMaxClockSkew = 24h;
 
 int64_t get_snapshot_time_ms(const format::Manifest& manifest, const format::Backup& backup) {
   const auto corrected = manifest.corrected_times_ms().find(backup.sequence());
   return corrected == manifest.corrected_times_ms().end() ? backup.created_at_ms()
                                                           : corrected->second;
+}
+
+// Corrected times show the order of the uploads, so two of them are not compared.
+bool is_at_least_as_new(const format::Manifest& manifest, const format::Backup& backup,
+                        const format::Backup& other) {
+  const auto& corrected = manifest.corrected_times_ms();
+  return corrected.contains(backup.sequence()) && corrected.contains(other.sequence())
+             ? backup.created_at_ms() >= other.created_at_ms()
+             : get_snapshot_time_ms(manifest, backup) >= get_snapshot_time_ms(manifest, other);
 }
 
 // They are deleted after the garbage, so they show that a deletion is unfinished.
@@ -190,9 +200,13 @@ void correct_future_times(format::Manifest& manifest) {
 }
 
 const format::Backup& find_newest_backup(const format::Manifest& manifest) {
-  return *std::ranges::max_element(manifest.backups(), {}, [&](const format::Backup& backup) {
-    return std::pair(get_snapshot_time_ms(manifest, backup), backup.sequence());
-  });
+  const format::Backup* newest = &manifest.backups(0);
+  for (const format::Backup& backup : manifest.backups()) {
+    if (is_at_least_as_new(manifest, backup, *newest)) {
+      newest = &backup;
+    }
+  }
+  return *newest;
 }
 
 Task<Status> check_objects_listed(Repository& repository, const format::Backup& backup) {
@@ -221,7 +235,7 @@ void expire_oldest_backups(format::Manifest& manifest, uint32_t keep_count) {
   int count = 0;
   for (auto oldest = backups.begin(); oldest != backups.end(); ++oldest, ++count) {
     const auto successor_count = std::count_if(oldest + 1, backups.end(), [&](const auto& other) {
-      return get_snapshot_time_ms(manifest, other) >= get_snapshot_time_ms(manifest, *oldest);
+      return is_at_least_as_new(manifest, other, *oldest);
     });
     if (std::cmp_less(successor_count, keep_count)) {
       break;

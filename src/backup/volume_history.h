@@ -48,8 +48,8 @@ Task<Result<format::Manifest>> load_backup_manifest(Repository& repository, form
 // Returns the successor of the last manifest: the same backups, and any undeleted garbage.
 format::Manifest make_next_manifest(const VolumeHistory& history);
 
-// Limits the time by which each backup is ordered to the present, so that a snapshot from a wrong
-// clock does not stop the expiry.
+// Limits the time by which each backup is ordered to a day from now, so that a snapshot from a
+// wrong clock does not stop the expiry.
 void correct_future_times(format::Manifest& manifest);
 
 // Returns the backup of the newest snapshot, which need not be the last upload. Requires a backup.

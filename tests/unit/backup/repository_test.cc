@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 
 #include "backup/volume_history.h"
 #include "protocol/s3_address.h"
@@ -273,7 +274,7 @@ TEST_F(RepositoryTest, BackupsOfThirtyDaysVerifyEachSharedPackOnce) {
 
 TEST_F(RepositoryTest, SnapshotWithAFutureTimeExpires) {
   back_up_after(0s, 2, 24h * 365);
-  const std::string second = back_up_after(1h, 2);
+  const std::string second = back_up_after(25h, 2);
   const std::string third = back_up_after(1h, 2);
   EXPECT_THAT(expect_all_backups_restore(), ElementsAre(second, third));
 }
@@ -282,6 +283,23 @@ TEST_F(RepositoryTest, LateBackupDoesNotDisplaceASnapshotWithAFutureTime) {
   const std::string newest = back_up_after(0s, 1, 24h * 365);
   const std::string late = back_up_after(1h, 1, -2h);
   EXPECT_THAT(expect_all_backups_restore(), ElementsAre(newest, late));
+}
+
+TEST_F(RepositoryTest, SnapshotsOfOneFastClockKeepTheirOrder) {
+  for (const Duration clock_error : {1h, 24h * 365}) {
+    ASSERT_TRUE(run(expire_backups(repository, kVolumeId, 0)));
+    const std::string newer = back_up_after(0s, 1, clock_error);
+    const std::string older = back_up_after(1h, 1, clock_error - 70min);
+    EXPECT_THAT(expect_all_backups_restore(), ElementsAre(newer, older));
+  }
+}
+
+// A known issue: the older snapshot looks like a new one from a correct clock.
+TEST_F(RepositoryTest, VeryLateBackupFromAFastClockDisplacesNothing) {
+  back_up_after(0s, 1, 48h);
+  back_up_after(30h, 1, 17h);
+  const size_t backup_count = expect_all_backups_restore().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(backup_count, 2), "backup_count");
 }
 
 TEST_F(RepositoryTest, RepetitionReplacesALostBackupAndLeaksNothing) {

@@ -16,3 +16,6 @@ while `HostSpaces::can_keep_rack_limit` still holds: placement gives up the limi
 [wait for that](uncounted-garbage-drops-rack-limit.md). Counting the padding as live was rejected on paper: it would end the rack limit at the same fill.
 
 **Test.** `test_chunk_padding.py`.
+
+**Open.** The reserve for repair may be fixed too, because repair lowers the free share to that watermark. That case was not run again on real processes.
+Simulated clusters of 12 and 14 disks of 256 MiB, filled by 260 KiB writes, rebuilt a node with and without the fix.

@@ -115,6 +115,8 @@ def test_lost_quorum_is_named_to_the_holder_of_an_issued_token(cluster, page):
     sign_in_with_new_token(cluster, page)
     page.wait_for_text("#health", "ok")
     cluster.kill_nodes("metadata-1", "metadata-2")
+    page.find_element("#status.stale, #health.unavailable")
+    time.sleep(12)  # The responses of the next two intervals have no quorum for the token either.
 
     page.wait_for_texts("#health, #connection", ["unavailable"])
     assert "no quorum" in page.get_text("#problems")

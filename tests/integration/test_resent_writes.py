@@ -131,12 +131,13 @@ def test_write_that_the_next_relay_resends_applies_once(start_cluster, size, con
     assert resend_overwritten_write(start_cluster, connection_count, True, size) == expected_outcome
 
 
-def test_unapplied_write_survives_a_gateway_restart_after_earlier_evictions(start_cluster):
+def resend_unapplied_write(start_cluster, idle_seconds: float) -> str:
+    """Returns the outcome of a write that follows the previous one by `idle_seconds`, or later."""
     cluster = start_cluster(**SMALL_CLUSTER | {"disk_size": "96M"})
     uri = cluster.create_attached_volume("vm", 16 * MIB, "--shared")
     guest = Client(make_relay_uri(run_tool(BINARY, "relay", "add", "--format=qemu", input=uri)))
     guest.write(0, b"a" * BLOCK_SIZE)
-    refresh_time = time.monotonic() + MAX_BASE_VERSION_AGE_SECONDS
+    refresh_time = time.monotonic() + idle_seconds
     with run_separate_relay(cluster, uri) as other_relay_uri:
         add_write_records(other_relay_uri, 200)
     time.sleep(max(0, refresh_time - time.monotonic()))
@@ -144,5 +145,8 @@ def test_unapplied_write_survives_a_gateway_restart_after_earlier_evictions(star
     cookie = guest.begin_write(0, b"w" * 16 * MIB)
     assert not guest.poll_reply(cookie, 1)
     cluster.restart_gateways()
+    return get_outcome(guest, cookie, TIMEOUT_SECONDS)
 
-    assert get_outcome(guest, cookie, TIMEOUT_SECONDS) == "ok"
+
+def test_unapplied_write_survives_a_gateway_restart_after_earlier_evictions(start_cluster):
+    assert resend_unapplied_write(start_cluster, MAX_BASE_VERSION_AGE_SECONDS) == "ok"

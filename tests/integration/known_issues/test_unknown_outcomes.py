@@ -9,7 +9,7 @@ from harness.known_issue import check_promise, expect_failure
 from harness.relay_proxy import run_proxy
 from harness.scenarios import SMALL_CLUSTER, get_outcome
 from harness.waiting import TIMEOUT_SECONDS, wait_until
-from test_resent_writes import resend_overwritten_write
+from test_resent_writes import resend_overwritten_write, resend_unapplied_write
 
 
 def set_send_buffer_size(client, size):
@@ -62,3 +62,10 @@ def test_resent_shared_write_succeeds_after_the_eviction_of_its_record(start_clu
     outcome = resend_overwritten_write(start_cluster, connection_count=200)
     assert outcome in ("ok", "EIO")
     check_promise(outcome == "ok", "the applied write got EIO")
+
+
+@expect_failure("a relay's base version can precede the evictions of the last 10 s")
+def test_unapplied_write_survives_a_gateway_restart_directly_after_evictions(start_cluster):
+    outcome = resend_unapplied_write(start_cluster, idle_seconds=0)
+    assert outcome in ("ok", "EIO")
+    check_promise(outcome == "ok", "the unapplied write got EIO")

@@ -114,10 +114,27 @@ Task<Status> create_without_response(std::vector<SnapshotName> names, Context co
   co_return make_error(ErrorCode::kUnavailable, "the server has failed");
 }
 
-Task<Status> retry_delete_and_move(Context context, std::vector<SnapshotName> names) {
+Task<Status> retry_and_delete(Context context, std::vector<SnapshotName> names) {
   std::ignore =
       co_await run_with_key(context, "key", std::bind_front(create_without_response, names));
-  CO_RETURN_IF_ERROR(co_await delete_snapshots(context, names));
+  co_return co_await delete_snapshots(context, names);
+}
+
+Task<Status> retry_delete_and_move_twice(Context context, std::vector<SnapshotName> names) {
+  CO_RETURN_IF_ERROR(co_await retry_and_delete(context, std::move(names)));
+  co_return co_await move_volume_twice(context);
+}
+
+TEST_F(KeyedMovesTest, FirstAttemptGetsTheResultOfAnotherAfterTwoMoves) {
+  const std::vector<SnapshotName> names{snapshot};
+  EXPECT_THAT(run(run_key_after_interference, bind_arguments(retry_delete_and_move_twice, names),
+                  bind_arguments(create_atomic_snapshots, names)),
+              is_success());
+  EXPECT_THAT(list_all_snapshots(), IsEmpty());
+}
+
+Task<Status> retry_delete_and_move(Context context, std::vector<SnapshotName> names) {
+  CO_RETURN_IF_ERROR(co_await retry_and_delete(context, std::move(names)));
   const std::vector<std::string> moved_names{"other"};
   co_return co_await move_volumes_to_shard(context, moved_names, ShardId(2), true);
 }

@@ -52,6 +52,10 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - If over 3 of the hosts without interim disks share a rack, placement may take a fourth interim disk to keep the rack limit.
 - A chunk with all fragments in racks with surplus space has the score 0, so cleaning skips it until it is spread (`compute_victim_score`).
 - While the space budget of repair is used up, the rebuilds of replaced and damaged disks also run one at a time (`RepairPlanner::claim_job`).
+- `resume-reclamation` may pass on a heartbeat that precedes a storage node's view of a recovered shard, if views spread slowly. The node's later
+  report would then make its disk count as exchanged (`wait_until_losses_reported`).
+- The balancer relieves a hot shard toward the least loaded one, which a shard that is down always is. Each failed move also starts its volumes' cooldown.
+- The balancer's moves of clones keep their reservation, which includes their image if that is in the previous shard. Many may refuse all later moves and removals.
 - A hung disk whose log backlog is full rejects appends at once and passes probes, which may also [fill a small cluster](bugs/failed-attempts-fill-disks.md).
 
 ## Tools

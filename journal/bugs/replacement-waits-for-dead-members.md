@@ -16,6 +16,10 @@ learner could not be promoted, because the leader did not know which learner rep
 **Fix.** A learner that is added while no voter has to leave is marked in the configuration, and no removal waits for it. The dead members of a recovery
 are such learners. Every other learner must vote first, so a change never lowers the number of voters. A leader of release 0.4.0 ignores the mark, and waits as before.
 
+**A regression of that fix.** A model testing it found that commands failed once all survivors were replaced, although these still ran. The layout lists a removed node as leaving
+until it converges, so the node counted as a member, and gave no hint of a leader that it no longer heard. A leaving node now gives that hint, and gets the leader's announcements
+once it is removed. It keeps its replicas until the layout converges. `AVoterThatHasLeftRedirectsNewClients` shows it.
+
 **Rejected.** Removing one voter after each promotion needs no mark. But a dead member that returns would then count as the successor, and the old node
 would leave before its own successor has caught up.
 

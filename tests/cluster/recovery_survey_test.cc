@@ -311,6 +311,24 @@ TEST_F(ReplacementAfterRecoveryTest, AVoterLeavesBesideADeadMember) {
   expect_voters({1, 2, 3});
 }
 
+// The layout lists node 0 as leaving until the dead members are replaced. It is the only running
+// node in `metadata_addresses`.
+TEST_F(ReplacementAfterRecoveryTest, AVoterThatHasLeftRedirectsNewClients) {
+  start_replacement(0);
+  ASSERT_TRUE(wait_for_replacement());
+  const auto can_list_volumes = [this] {
+    run_for(10s);
+    restart_client();
+    Context context = cluster->make_context();
+    context.deadline = cluster->get_client().get_clock().get_time() + 15s;
+    return run(list_volumes(context)).has_value();
+  };
+
+  EXPECT_TRUE(can_list_volumes());
+  apply_to_nodes({0}, &Process::restart);
+  EXPECT_TRUE(can_list_volumes());
+}
+
 TEST_F(ReplacementAfterRecoveryTest, AVoterStaysUntilItsOwnSuccessorVotes) {
   start_replacement(0, false);
   apply_to_nodes({1, 2}, &Process::restart);

@@ -33,18 +33,26 @@ std::set<std::string> list_metadata_addresses(const ClusterState& state) {
   return addresses;
 }
 
+// A layout lists a removed replica as leaving until all other members vote.
+bool is_outside_group(const proto::GroupLayout& layout, const raft::GroupStatus& status,
+                      const Address& node) {
+  const std::string address = format_address(node);
+  return !has_replica_at(layout, address) ||
+         (std::ranges::count(get_voter_addresses(layout), address) == 0 &&
+          std::ranges::count(status.members, node, &raft::MemberStatus::address) == 0);
+}
+
 }  // namespace
 
 Task<> announce_leadership(ClusterContext context, const ClusterHistory& history) {
   TaskScope announcements;
   while (true) {
     const ClusterState& state = context.get_state();
-    const std::optional<Address> leader = context.group.get_status().leader;
+    const raft::GroupStatus status = context.group.get_status();
     for (const std::string& address : list_metadata_addresses(state)) {
-      if (leader && !has_replica_at(state.cluster_group, address)) {
-        if (const Result<Address> node = parse_address(address)) {
-          announcements.spawn(send_announcement(context, history, *node, *leader));
-        }
+      if (const Result<Address> node = parse_address(address);
+          node && status.leader && is_outside_group(state.cluster_group, status, *node)) {
+        announcements.spawn(send_announcement(context, history, *node, *status.leader));
       }
     }
     co_await sleep_for(context.options.node_timeout);

@@ -62,10 +62,13 @@ Task<Status> ReplicaSupervisor::follow_layout(const proto::GroupLayout& layout) 
   }
   const bool is_member = has_replica_at(layout, format_address(address_));
   if (id == ShardId() && group != nullptr) {
-    // Clients that only know this node are redirected. A member gives no such hint, because a stale
-    // one could keep them from trying the other members.
+    // Clients that only know this node are redirected, also while it is leaving: the group may have
+    // removed it long before the layout converges. A member that stays gives no such hint, because
+    // a stale one could keep them from trying the other members.
+    const bool is_staying =
+        std::ranges::count(get_voter_addresses(layout), format_address(address_)) != 0;
     group->set_leader_hint(
-        is_member ? "" : format_address(cluster_.get_cluster_group().get_presumed_leader()));
+        is_staying ? "" : format_address(cluster_.get_cluster_group().get_presumed_leader()));
   }
   CO_ASSIGN_OR_RETURN(std::vector<Address> voters, parse_addresses(get_voter_addresses(layout)));
   if (!is_member) {

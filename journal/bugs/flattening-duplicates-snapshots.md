@@ -14,6 +14,8 @@ already writes zero entries there. It ends at the child's size, so a larger base
 chose the larger sibling as its base, and ended before the zero entries that had hidden that base's upper range. A resize then showed the range. Until then, sizes had never fallen along a chain of parents.
 An import now keeps that true: a snapshot that is smaller than its predecessor starts new siblings, and so gets a full copy. `test_growth_after_sibling_flattening.py` shows it.
 
+**It also filled a cluster.** A removal continued through the siblings that inherit from other shards, for which it had reserved nothing. It now skips them.
+
 The last flattening of a group now also lowers the chain depth of the others. They would otherwise keep the depth of their former ancestors, and soon be copied in full for it.
 
 **Cost.** The removal's estimate of its copies still counts such snapshots in full, so it may refuse a removal that would fit. Maps that were imported before version 5 keep the old rule.

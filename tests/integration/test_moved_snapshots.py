@@ -71,6 +71,25 @@ def test_snapshots_share_their_blocks_after_a_second_removal(cluster):
     assert cluster.run_json("volume", "info", "vm")["stored_bytes"] < 2 * MIB
 
 
+def test_removal_leaves_the_snapshots_of_other_shards(cluster):
+    volume = ModelClient(cluster.create_attached_volume("image", MIB))
+    for index in range(4):
+        volume.fill()
+        cluster.run("snapshot", "create", f"image@v{index}")
+        cluster.run("volume", "clone", f"image@v{index}", f"vm{index}", "--shard-of", "image")
+    move_to_next_shard(cluster, "image")
+    volume.write_at(0, BLOCK_SIZE)
+    cluster.run("snapshot", "create", "image@moved")
+    volume.write_at(0, BLOCK_SIZE)
+
+    cluster.run("metadata", "remove-shard", get_shard(cluster, "image"), "--wait")
+
+    wait_until(lambda: not cluster.run_json("volume", "info", "image")["flattening"],
+               "the flattenings have ended")
+    assert cluster.run_json("volume", "info", "image")["stored_bytes"] < 3 * MIB
+    volume.verify()
+
+
 def test_cancelled_removal_stops_its_flattenings(cluster):
     def is_flattening() -> bool:
         return cluster.run_json("volume", "info", "vm")["flattening"]

@@ -132,14 +132,20 @@ bool are_siblings(const MapState& older, const MapState& map) {
                    older_parent < parent;
 }
 
-// Returns the map that a move has created for the preceding snapshot, if neither is flattened.
-const MapState* find_older_sibling(const ShardState& state, const MapState& map) {
+// Returns the map that a move has created for the preceding snapshot, if neither is flattened. The
+// removal of a shard has reserved no space for the children of other shards, and so skips them.
+const MapState* find_older_sibling(const ShardState& state, const MapState& map,
+                                   ShardId removed_shard) {
   if (!map.parent || !is_qualified_identifier(map.pin_owner.value)) {
     return nullptr;
   }
   const MapState* older = nullptr;
   for (uint64_t id = map.id.value; older == nullptr && id % kSiblingGroupSize != 0; --id) {
     older = state.maps.find(MapId(id - 1));
+    if (older != nullptr && removed_shard != ShardId() && older->first_sibling != MapId() &&
+        older->parent && older->parent->shard != removed_shard) {
+      older = nullptr;
+    }
   }
   const bool is_sibling = older != nullptr && is_qualified_identifier(older->pin_owner.value) &&
                           older->parent && are_siblings(*older, map);
@@ -153,7 +159,7 @@ const MapState* find_older_sibling(const ShardState& state, const MapState& map)
 // because its copies would count as differences.
 void start_shared_flattening(ShardState& state, MapId id, ShardId removed_shard) {
   const MapState& map = state.maps.get(id);
-  if (const MapState* const base = find_older_sibling(state, map);
+  if (const MapState* const base = find_older_sibling(state, map, removed_shard);
       base != nullptr && !map.flattening) {
     const MapReference reference{state.shard, base->id, base->version};
     retain_version(state, reference.map, reference.version);
@@ -329,9 +335,9 @@ void start_flattenings(ShardState& state, const std::set<MapId>& maps, ShardId r
   std::set<MapId> bases;
   for (const MapId id : maps) {
     // The flattenings continue through the siblings that `maps` omits.
-    const MapState* base = find_older_sibling(state, state.maps.get(id));
+    const MapState* base = find_older_sibling(state, state.maps.get(id), removed_shard);
     while (base != nullptr && bases.insert(base->id).second && base->first_sibling != MapId()) {
-      base = find_older_sibling(state, *base);
+      base = find_older_sibling(state, *base, removed_shard);
     }
   }
   for (const MapId id : maps) {

@@ -35,7 +35,7 @@ const std::map<std::string, Equivalent> kEquivalents = {
         {{"CREDENTIAL", "serial_numbers"}, {"--without-role", "without_role"},
          {"--force", "force"}}}},
     {"job list", {{"list_jobs"}}},
-    {"maintenance end", select_nodes("end_", "_maintenance")},
+    {"maintenance end", select_nodes("end_", "_maintenance", {{"--force", "force"}})},
     {"maintenance start", select_nodes("start_", "_maintenance",
         {{"--duration", "duration_seconds"}})},
     {"metadata add-shards", {{"add_shards"}, {{"--total", "shard_count"}}}},

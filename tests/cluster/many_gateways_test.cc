@@ -20,12 +20,13 @@ constexpr size_t kQueueDepth = 64;
 
 class ManyGatewaysTest : public FaultFixture {
  protected:
-  void start_with_full_volumes() {
+  void start_with_full_volumes(Duration initial_delay = 3s) {
     start_cluster({.storage_node_count = 20,
                    .rack_count = 20,
                    .gateway_count = kGatewayCount,
                    .disk = {.size = 32 * kMiB}});
-    run_for(3s);  // The first view of a new cluster lacks the gateways that register later.
+    // The first view of a new cluster lacks the gateways that register later.
+    run_for(initial_delay);
     for (uint32_t index = 0; index < kGatewayCount; ++index) {
       const std::string name = "volume-" + std::to_string(index);
       ASSERT_TRUE(run(management::create_volumes(cluster->make_context(), {name}, kVolumeSize)));
@@ -43,7 +44,9 @@ class ManyGatewaysTest : public FaultFixture {
       const Result<Buffer> result = co_await client.call(
           nbd::Command::kWrite, offset, kOverwriteSize, Buffer::allocate_zeroed(kOverwriteSize));
       if (!result) {
-        ADD_FAILURE() << result.error().message;
+        EXPECT_TRUE(may_get_enospc && has_error(result, ErrorCode::kNoSpace))
+            << result.error().message;
+        ++failed_write_count;
         co_return;
       }
       written_bytes += kOverwriteSize;
@@ -62,6 +65,8 @@ class ManyGatewaysTest : public FaultFixture {
 
   std::vector<nbd::Client*> clients;
   uint64_t written_bytes = 0;
+  uint64_t failed_write_count = 0;
+  bool may_get_enospc = false;
   SeededRandom random{1};
 };
 
@@ -74,6 +79,16 @@ TEST_F(ManyGatewaysTest, OverloadDoesNotFillTheDisksWithRejectedAttempts) {
   const uint64_t resent_bytes = read_counters()["journal_resent_bytes"] - initial_bytes;
   EXPECT_GT(written_bytes, kGatewayCount * kVolumeSize / 2);
   EXPECT_LT(resent_bytes, written_bytes);
+}
+
+// A known issue: the gateways of a new cluster take their shares from a view that lacks the others.
+TEST_F(ManyGatewaysTest, OverloadOfANewClusterCausesNoEnospc) {
+  ASSERT_NO_FATAL_FAILURE(start_with_full_volumes(0s));
+  may_get_enospc = true;
+
+  run(run_load(20s));
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_write_count, 0), "failed_write_count");
 }
 
 // An equal share is a sixteenth of what the cluster may write.

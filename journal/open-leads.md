@@ -7,7 +7,7 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 | Lead | Where |
 |---|---|
 | A drain that 0.2.0 finished without checking retained sources counts as a forced one. | `is_previous_disk_needed` |
-| Retained sources are released after 7 days, or early after a second swap of old copies with under 15% free, or before format version 3 by a new leader whose clock is ahead. They are not repaired, so a node that dies takes its source fragments with it. | `metadata/shard/source_retainer.cc` |
+| Retained sources are released after 7 days, or early after a second swap of old copies with under 15% free, or before format version 3 by a new leader whose clock is ahead. | `metadata/shard/source_retainer.cc` |
 | Seen once in a simulation: after 6 of 12 disks were replaced in turn, a draining node crashed and the originals returned, a block did not answer. | |
 | A proxy before a gateway outside a group hides a dead client. A relay on a full copy-on-write file system cannot store a guest's URI. | [bugs/delayed-first-write.md](bugs/delayed-first-write.md) |
 | A shared write that is resent after the cluster group, but before its shard, has activated format version 3 may apply twice. | [bugs/shared-write-applied-twice.md](bugs/shared-write-applied-twice.md) |
@@ -43,6 +43,7 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - With fewer than 8 other hosts, a stripe takes a fourth node in maintenance.
 - An interrupted `node remove --force` can leave nodes retired.
 - Without a spare host, a disk that fails only reads fails every job that takes over 1 s.
+- Seen in a simulation: the first repair onto a disk that had just restarted went to spare nodes that were down, and failed for the whole chunk. The retry follows after 10 s.
 - Seen once: with 5 of 14 small disks replaced, retained sources filled a cluster that was a quarter full, and writes fell
   from 51 to 9 MiB/s.
 - Seen once among mixed releases: storage nodes that were cut from the leader stayed down for 75 s.

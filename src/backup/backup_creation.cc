@@ -66,7 +66,6 @@ class BackupUpload {
     }
     remove_lost_backup();
     *manifest_.add_backups() = backup_;
-    correct_future_times(manifest_);
     CO_RETURN_IF_ERROR(co_await expire_displaced_backups());
     if (const size_t size = manifest_.ByteSizeLong(); size > options_.max_manifest_size) {
       co_return make_error(ErrorCode::kNoSpace,
@@ -98,7 +97,6 @@ class BackupUpload {
       (lost == backups.begin() ? manifest_.mutable_garbage()
                                : std::prev(lost)->mutable_superseded_objects())
           ->MergeFrom(lost->superseded_objects());
-      manifest_.mutable_corrected_times_ms()->erase(lost->sequence());
       base_ = nullptr;
       backups.erase(lost);
     }

@@ -9,25 +9,6 @@
 namespace caldera::backup {
 namespace {
 
-// A smaller error, such as a wrong time zone, only delays the expiry. The writer's own is far
-// smaller, or the S3 server would refuse its signature.
-constexpr Duration kMaxClockSkew = 24h;
-
-int64_t get_snapshot_time_ms(const format::Manifest& manifest, const format::Backup& backup) {
-  const auto corrected = manifest.corrected_times_ms().find(backup.sequence());
-  return corrected == manifest.corrected_times_ms().end() ? backup.created_at_ms()
-                                                          : corrected->second;
-}
-
-// Corrected times show the order of the uploads, so two of them are not compared.
-bool is_at_least_as_new(const format::Manifest& manifest, const format::Backup& backup,
-                        const format::Backup& other) {
-  const auto& corrected = manifest.corrected_times_ms();
-  return corrected.contains(backup.sequence()) && corrected.contains(other.sequence())
-             ? backup.created_at_ms() >= other.created_at_ms()
-             : get_snapshot_time_ms(manifest, backup) >= get_snapshot_time_ms(manifest, other);
-}
-
 // They are deleted after the garbage, so they show that a deletion is unfinished.
 std::vector<std::string> list_obsolete_manifests(const VolumeHistory& history) {
   std::vector<std::string> names;
@@ -94,7 +75,6 @@ Task<Status> delete_unused_objects(Repository& repository, const VolumeHistory& 
 Task<Status> attempt_expiry(Repository& repository, uint32_t keep_count, VolumeHistory& history,
                             std::vector<format::Backup>& expired) {
   format::Manifest manifest = make_next_manifest(history);
-  correct_future_times(manifest);
   expire_oldest_backups(manifest, keep_count);
   const auto& backups = history.manifest.backups();
   const std::vector<format::Backup> removed(backups.begin(),
@@ -183,30 +163,16 @@ format::Manifest make_next_manifest(const VolumeHistory& history) {
   format::Manifest manifest;
   manifest.set_cluster_uuid(history.manifest.cluster_uuid());
   *manifest.mutable_backups() = history.manifest.backups();
-  *manifest.mutable_corrected_times_ms() = history.manifest.corrected_times_ms();
   if (!list_obsolete_manifests(history).empty()) {
     *manifest.mutable_garbage() = history.manifest.garbage();
   }
   return manifest;
 }
 
-void correct_future_times(format::Manifest& manifest) {
-  const int64_t max_time_ms = (get_wall_time() + kMaxClockSkew).time_since_epoch() / 1ms;
-  for (const format::Backup& backup : manifest.backups()) {
-    if (get_snapshot_time_ms(manifest, backup) > max_time_ms) {
-      (*manifest.mutable_corrected_times_ms())[backup.sequence()] = max_time_ms;
-    }
-  }
-}
-
 const format::Backup& find_newest_backup(const format::Manifest& manifest) {
-  const format::Backup* newest = &manifest.backups(0);
-  for (const format::Backup& backup : manifest.backups()) {
-    if (is_at_least_as_new(manifest, backup, *newest)) {
-      newest = &backup;
-    }
-  }
-  return *newest;
+  return *std::ranges::max_element(manifest.backups(), {}, [](const format::Backup& backup) {
+    return std::pair(backup.created_at_ms(), backup.sequence());
+  });
 }
 
 Task<Status> check_objects_listed(Repository& repository, const format::Backup& backup) {
@@ -235,13 +201,12 @@ void expire_oldest_backups(format::Manifest& manifest, uint32_t keep_count) {
   int count = 0;
   for (auto oldest = backups.begin(); oldest != backups.end(); ++oldest, ++count) {
     const auto successor_count = std::count_if(oldest + 1, backups.end(), [&](const auto& other) {
-      return is_at_least_as_new(manifest, other, *oldest);
+      return other.created_at_ms() >= oldest->created_at_ms();
     });
     if (std::cmp_less(successor_count, keep_count)) {
       break;
     }
     manifest.mutable_garbage()->MergeFrom(oldest->superseded_objects());
-    manifest.mutable_corrected_times_ms()->erase(oldest->sequence());
   }
   manifest.mutable_backups()->DeleteSubrange(0, count);
 }

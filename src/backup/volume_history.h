@@ -48,10 +48,6 @@ Task<Result<format::Manifest>> load_backup_manifest(Repository& repository, form
 // Returns the successor of the last manifest: the same backups, and any undeleted garbage.
 format::Manifest make_next_manifest(const VolumeHistory& history);
 
-// Limits the time by which each backup is ordered to a day from now, so that a snapshot from a
-// wrong clock does not stop the expiry.
-void correct_future_times(format::Manifest& manifest);
-
 // Returns the backup of the newest snapshot, which need not be the last upload. Requires a backup.
 const format::Backup& find_newest_backup(const format::Manifest& manifest);
 

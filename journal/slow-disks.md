@@ -148,6 +148,60 @@ It served the rate at 2.96 disk bytes for each written byte, but **its write p99
 the nodes wrote only 130 to 210 MB/s, and the nodes' CPU time for each operation rose to 50 and 71 us. The earlier one had 8,000 additional reads a second at the nodes.
 The candidates are the further batches, the larger window, hedged reads, and cleaning's reserve, which grows with the duration of its jobs.
 
+## A device with a fixed limit
+
+The host's throttling varies too much to separate its effect from Caldera's. So this rig has a quarter of the sizes, on a device that writes 130 MB/s and reads without a limit:
+
+```sh
+truncate -s 8G /dev/shm/image
+device=$(losetup --find --show --direct-io=on /dev/shm/image)
+mkfs.ext4 -E lazy_itable_init=0,lazy_journal_init=0 "$device" && mount "$device" /mnt
+mkdir /sys/fs/cgroup/blkio/limited
+echo "$(cat "/sys/block/${device#/dev/}/dev") 130000000" >/sys/fs/cgroup/blkio/limited/blkio.throttle.write_bps_device
+echo $$ >/sys/fs/cgroup/blkio/limited/cgroup.procs
+bench/main-job --directory /mnt --disk-size 512M --volume-size 64M --write-buffer 240M --rate 12500 --warmup 30 --duration 30 \
+  --timeline --counters --no-overlap --transfer-size 256K --block-skew 0.8
+```
+
+It showed a [storm of verifications](bugs/verification-storm.md) after commits of over 1 s. The first three columns are from a busy VM, where the device
+still set the rate. The last two are alternating runs on an idle one, beside the main job.
+
+| Each run | 46ad4d1a | With the fix | And smaller windows | 0.4.0 | 6a09c0ad |
+|---|---|---|---|---|---|
+| Served operations a second | 5,650, 5,403 | 9,274 | 9,424 | 9,553, 10,256, 9,528 | 9,813, 9,528, 9,737 |
+| Write p50, s | 22, 10 | 1.3 | 0.7 | 0.3, 0.4, 0.4 | 0.9, 0.7, 0.6 |
+| Write p99, s | 45, 46 | 17 | 14 | 14, 11, 14 | 14, 15, 15 |
+| Storage nodes read, MB/s | 320, 407 | 45 | 42 | 32, 32, 33 | 43, 37, 42 |
+| Storage nodes write, MB/s | 93, 91 | 121 | 122 | 123, 124, 123 | 122, 122, 121 |
+| Disk bytes for each written byte | 4.8, 4.9 | 3.8 | 3.7 | 3.7, 3.5, 3.7 | 3.6, 3.7, 3.6 |
+
+**The fix removes a collapse of 46ad4d1a, but gains nothing over 0.4.0,** whose write p50 is lower. That release has the same bug, and showed it once on a busy disk.
+Its smaller windows probably keep more commits under 1 s. With the metadata nodes' 7 MB/s, both releases now use the device's whole bandwidth.
+
+The smaller windows stopped growing at a transfer time of 32 ms. They halved the longest log writes, but would limit a disk that really is that slow, and were not kept.
+
+On the shared disk at full size, the storm was rare. These runs alternated on one VM:
+
+| Each run | Skew 0.6: 0.4.0 | 46ad4d1a with the fix | Skew 0.8: 0.4.0 | 46ad4d1a with the fix |
+|---|---|---|---|---|
+| Served operations a second | 41,787, 44,516, 49,084 | 46,124, 47,516, 47,725 | 41,039, 49,204, 35,958 | 44,691, 46,562, 46,855 |
+| Write p99, s | 20, 13, 7.7 | 7.2, 6.5, 9.8 | 22, 6.0, 46 | 9.7, 8.4, 12 |
+| Storage nodes write, MB/s | 557, 599, 622 | 619, 636, 635 | 523, 569, 448 | 572, 571, 581 |
+| Disk bytes for each written byte | 3.8, 3.8, 3.6 | 3.8, 3.8, 3.8 | 3.6, 3.3, 3.5 | 3.6, 3.5, 3.6 |
+| Steal time, cores | 0.2, 0.06, 0.01 | 0.01, 0, 0 | 0.08, 0.01, 5.7 | 0.01, 0, 0.01 |
+
+The ranges overlap, and 0.4.0 had more steal time. Without the fix, three alternating runs of skew 0.8 had served 45,137, 41,808 and 32,418 operations a second, and 0.4.0 40,013, 48,338 and 43,834.
+
+The main job of the idle VM's runs shared its CPUs with the limited rig:
+
+| Main job, each run | 0.4.0 | 6a09c0ad |
+|---|---|---|
+| Operations a second for each core | 12,199, 11,888, 11,625 | 11,609, 11,842, 11,740 |
+| Write p50, ms | 11.9, 13.8, 9.3 | 8.5, 8.4, 8.5 |
+| Write p99, ms | 239, 3,255, 29 | 17, 37, 41 |
+| Longest write, ms | 1,020, 4,166, 83 | 39, 188, 98 |
+| Steal time, cores | 0.33, 3.5, 0.17 | 0.01, 0.01, 0.04 |
+
 ## What stands in the way
 
 **Both loads need more bandwidth for scattered chunks than this device has.** Destaging alone writes 230 MB/s of them, where the replay

@@ -13,4 +13,4 @@ commits late too, and those that timed out caused rewrites of about 15% of the w
 **Fix.** The writes of one append or chunk share one verification, which reads the same bytes as each of theirs did. It still starts after the commit's outcome is known.
 
 **Tests.** `DelayedCommitTest.WritesThatWereStoredTogetherShareOneVerification` had 2,816 reads for 256 writes without the fix.
-`EachWriteOfAFailedVerificationIsStoredAgain` covers the shared failure. [slow-disks.md](../slow-disks.md) has the measurements.
+`EachWriteOfAFailedVerificationIsStoredAgain` covers the shared failure. [slow-disks.md](../slow-disks.md#a-device-with-a-fixed-limit) has the measurements.

@@ -155,7 +155,7 @@ TEST_F(NeighboursTest, LatencyOfTheDisksDoesNotSlowTransfers) {
   EXPECT_GT(get_transferred_bytes(), 3 * 250 * kMiB);
 }
 
-// A known issue: reads that reconstruct around late nodes keep the queue above their timeout.
+// A known issue: the transfers keep the queue, which a small write passes several times.
 TEST_F(NeighboursTest, DeviceWithAQueueOfASecondRecovers) {
   Load& small_writes = add_transfer_loads();
   limit_disks(50 * kMiB, 1ms);

@@ -9,7 +9,7 @@ from harness.waiting import wait_until
 from test_domain_resumer import TwoDiskDomain
 
 
-@expect_failure("the gateway cannot distinguish the resent write from a new one")
+@expect_failure("the gateway cannot distinguish the resent write from a new one", is_strict=True)
 def test_resumed_domain_does_not_replace_a_write_of_a_closed_owner(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
     with contextlib.ExitStack() as stack:
@@ -21,9 +21,7 @@ def test_resumed_domain_does_not_replace_a_write_of_a_closed_owner(start_cluster
         source.write(4096, b"source")
         source.handle.shutdown()
         domain.start_relays()
-        wait_until(lambda: domain.count_virsh_calls("resume"), "the relay resumes the domain")
-        wait_until(lambda: domain.count_writes() or domain.count_virsh_calls("resume") > 1,
-                   "the resent write ends")
+        wait_until(domain.count_writes, "the resumed domain completes its write")
 
         data = Client(cluster.attach("system")).read(4096, 6)
         check_promise(data == b"source", f"the block starts with {data}")

@@ -38,7 +38,11 @@ A mutation is a temporary edit of the product that restores the bug, or a part o
 | `test_cancelled_removal_stops_its_flattenings` waits for the end of the flattening. | Sufficient: without a worker, only the cancellation can end it. |
 | The expected failures of the dashboard, the balancer, silent pipes and detached guests wait for 5 minutes instead of 10 to 60 s. | The same or more conditions. The short timeouts only bounded the cost of an expected failure. |
 | A keyed retry after several moves must succeed instead of expiring, and `keyed_move.pml` allows both. | Stricter in the test. The model keeps its assertion that a change applies once. |
-| `RepositoryTest` no longer requires the refusal of a store that overwrites objects. | That behavior was the bug. Both tests of concurrent writers now also run on such a store. |
+| The tests of versioned buckets and of future times followed two fixes that were undone. | The refusal of a store that overwrites objects is required again, and both bugs have an expected failure. |
+| `RestoredLossTest` no longer waits a minute after the resumption. | Stricter: the nodes must have reported their losses by then. |
+| `test_tolerance_of_zero_stands_out` matches `writes` instead of `stall writes`. | It follows the new sentence, in an element that the original test did not check. The comparison of the styles is unchanged. |
+| A repeated backup that is lost must be replaced instead of refused. | As strict: it must then restore. |
+| `test_gateway_removal.py` became a case of `test_uri_gateway.py`. | Stricter: a client without a relay must still block the removal, and the relay must write afterwards. |
 | `test_rack_maintenance_and_drain` ends a token's permit with `--force`, and the tests of the balancer use its new default. | They follow changes that the changelog lists. `test_permit_holders.py` and the case with `balance_shards = 0` cover the other behavior. |
 | `test_new_range_is_readable_after_a_migration` accepted a refusal or a readable range. | Stricter: `test_guest_resize.py` requires the refusal for both kinds of destination. |
 | The test of a guest that restarts after a change to TLS | Stricter: the first guest must also write, and fail over. The control in which the second gateway keeps plaintext is gone. |

@@ -131,16 +131,11 @@ bool OwnershipLock::must_register(const Connection& connection) const {
          volume_.get_ownership().lacks_registration(connection.instance);
 }
 
-// A relay numbers its guests in the order of their opens, but reconnects them in any order.
 void OwnershipLock::register_guests(Ownership& ownership) const {
-  std::set<ClientInstance> guests;
   for (const Connection& connection : connections_) {
     if (must_register(connection)) {
-      guests.insert(connection.instance);
+      ownership.register_guest(connection.instance);
     }
-  }
-  for (const ClientInstance guest : guests) {
-    ownership.register_guest(guest);
   }
 }
 

@@ -67,7 +67,14 @@ Ownership::Verdict Ownership::record_write(ClientInstance writer, bool is_rival_
 void Ownership::register_guest(ClientInstance guest) {
   CALDERA_ASSERT(is_guest(guest));
   if (lacks_registration(guest) && (has_record(guest) || !is_full())) {
-    registered_guests.push_back(guest);
+    // A relay numbers its guests from a random base in the order of their opens, but registers them
+    // in any order after a restart or an outage.
+    constexpr uint64_t kMaxIdDistance = 65536;
+    const auto successor = std::ranges::find_if(registered_guests, [guest](ClientInstance other) {
+      return other.client == guest.client && other.id > guest.id &&
+             other.id - guest.id < kMaxIdDistance;
+    });
+    registered_guests.insert(successor, guest);
   }
 }
 

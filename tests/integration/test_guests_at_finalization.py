@@ -3,7 +3,7 @@
 import pytest
 
 from harness.cluster import MIB, Cluster
-from harness.relay import attach_for_qemu, run_guest, write_pattern
+from harness.relay import attach_for_qemu, run_guest, run_io, write_pattern
 from harness.releases import run_release
 from harness.scenarios import SMALL_CLUSTER
 from test_relay_upgrade import upgrade_cluster
@@ -41,3 +41,23 @@ def test_handover_does_not_select_the_idle_source(cluster):
 
         assert "wrote" in write_pattern(destination, 3)
         assert "not permitted" in write_pattern(source, 9)
+
+
+@pytest.mark.parametrize("writer_index", [0, 1], ids=["replacement", "migration"])
+def test_relay_restart_after_finalization_keeps_the_order_of_its_guests(scratch_directory,
+                                                                        writer_index):
+    with run_release("0.4.0", scratch_directory, **SMALL_CLUSTER) as old_cluster:
+        old_cluster.run("volume", "create", "vm", "--size", MIB)
+        options = attach_for_qemu(old_cluster)
+        with run_guest(options) as older_guest, run_guest(options) as newer_guest:
+            assert "wrote" in write_pattern([older_guest, newer_guest][writer_index], 1)
+            cluster = Cluster(old_cluster.directory)
+            upgrade_cluster(cluster,
+                            ["metadata", "storage", "worker", "gateway", "finalize", "relay"])
+            for guest in (older_guest, newer_guest):
+                assert "read 4096" in run_io(guest, "read 0 4k")
+
+            cluster.run("volume", "handover", "vm", "--client", 0)
+
+            assert "not permitted" in write_pattern(older_guest, 2)
+            assert "wrote" in write_pattern(newer_guest, 3)

@@ -13,7 +13,7 @@ using enum Ownership::Verdict;
 
 constexpr ClientInstance kDirect{ClientId(0)};
 constexpr ClientInstance kGuest{ClientId(1), 7};
-constexpr ClientInstance kDuplicate{ClientId(1), 8};
+constexpr ClientInstance kDuplicate{ClientId(1), 8'000'000};  // Of another relay.
 constexpr ClientInstance kLaterDirect{ClientId(2)};
 
 class OwnershipTest : public testing::Test {
@@ -131,6 +131,15 @@ TEST_F(OwnershipTest, HandoverKeepsAnOwnerThatRegisteredAfterItsClientsIdleGuest
   ASSERT_TRUE(ownership.hand_over(kGuest.client));
   EXPECT_EQ(ownership.owner, kGuest);
   EXPECT_EQ(ownership.fenced, (std::set{kDuplicate, other_guest}));
+}
+
+TEST_F(OwnershipTest, GuestsOfOneRelayRegisterInTheOrderOfTheirIds) {
+  const ClientInstance replacement{kGuest.client, kGuest.id + 1};
+  ownership.register_guest(replacement);
+  ownership.register_guest(kGuest);
+  record_write(kGuest);
+  ASSERT_TRUE(ownership.hand_over(kGuest.client));
+  EXPECT_EQ(ownership.owner, replacement);
 }
 
 TEST_F(OwnershipTest, HandoverSelectsAWaiterThatRegisteredBeforeItsClientsOwner) {

@@ -49,4 +49,5 @@ A mutation is a temporary edit of the product that restores the bug, or a part o
 | Overwrites after restarts in a shard's outage may wait, as an expected failure, but get no `ENOSPC`. | Stricter: `ENOSPC` now fails the test. |
 | `SmallTailsTest` fills the cluster slowly. | A new case. The original load remains as an expected failure. |
 | Damaged packs, killed restarts, and devices that are added after a failover | The original schedule passes, or remains an expected failure beside a narrower one that passes. |
+| In `OwnershipTest`, `kDuplicate` has a distant identifier. | As strict for guests of two relays. Adjacent identifiers now imply an order, which a new unit test and `test_guests_at_finalization.py` check. |
 | Other expected failures that became normal tests, and edits of fixtures | The same steps, and the same or more assertions. `test_uncounted_garbage.py` allows no exposed chunk instead of 20. |

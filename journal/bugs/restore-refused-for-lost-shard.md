@@ -13,6 +13,10 @@ them to its `ClusterSummary`. Without a leader, the survey also asks empty repli
 refusal was removed. A running shard without such heartbeats [was then emptied](shard-without-heartbeats-emptied.md), which is worse. The
 search stays, and the refusal is back for a shard that it does not find.
 
+**Second failed attempt.** The planner asked the shard's witnesses twice, 15 s apart, and refused only if its position had advanced.
+The expected failure passed, but `test_shard_that_knows_only_a_dead_node_is_not_emptied` failed: the position of the running shard did not
+advance either, and the recovery emptied it.
+
 **Considered, not built.** A running storage node has the shards' layouts in its cluster view. But that view is up to 10 s old and ends with the process, so it can
 name addresses that a running shard has left, and the recovery would empty that shard. The witnesses would have to store each layout before it takes effect.
 

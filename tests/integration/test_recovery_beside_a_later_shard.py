@@ -1,6 +1,7 @@
 """A recovery of the cluster group from a backup that predates a shard."""
 
 import contextlib
+import socket
 import time
 import tomllib
 
@@ -8,6 +9,7 @@ from harness.client import Client
 from harness.cluster import MIB
 from harness.scenarios import SMALL_CLUSTER, restart_on_blank_disks
 from harness.waiting import wait_until
+from test_listeners import RPC_PORT
 from test_second_recovery import SHARD_NAMES, run_shard_nodes
 
 
@@ -59,6 +61,27 @@ def test_shard_that_knows_only_a_dead_node_is_not_emptied(start_cluster):
     backup_path = cluster.directory / "metadata.backup"
     with run_unlocated_shard(cluster, backup_path):
         refusal = cluster.run("metadata", "force-quorum", "--backup", backup_path, "--yes",
+                              expected_status=1)
+
+    assert "no node says where shard 2 is" in refusal.stderr
+
+
+def is_rpc_port_open(host: str) -> bool:
+    with socket.socket() as connection:
+        return connection.connect_ex((host, RPC_PORT)) == 0
+
+
+def test_restarted_storage_nodes_report_a_later_shard_without_a_cluster_group(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
+    backup_path = cluster.directory / "metadata.backup"
+    storage_names = cluster.get_node_names("storage")
+    with run_unlocated_shard(cluster, backup_path):
+        cluster.kill_nodes(*storage_names)
+        cluster.start_nodes(*storage_names)
+        hosts = [cluster.get_nodes()[name]["host"] for name in storage_names]
+        wait_until(lambda: all(map(is_rpc_port_open, hosts)), "the storage nodes listen")
+
+        refusal = cluster.run("metadata", "force-quorum", "--backup", backup_path, "--dry-run",
                               expected_status=1)
 
     assert "no node says where shard 2 is" in refusal.stderr

@@ -33,6 +33,9 @@ Five more seeds gave 0 in the first three rows, and 12 to 28 in the last.
 
 **Cost.** Overwrites get the rate of cleaning, and the longest took 8 s. Without workers, writes wait for 60 to 90 s before they exceed the limit.
 
+**A regression.** A model's writes got a lasting `ENOSPC` with 30% free while the cluster group had no quorum. Placements kept the limit of the last view,
+but the timeout judged it by the nodes' current use, found no limit, and so did not suspend it. It now also suspends an outdated one (`test_racks_without_cluster_group.py`).
+
 **Open.** In the last row, compaction finds its reserve in the smaller racks used up, and exceeds the limit. Making it wait was rejected on paper:
 data that once exceeded the racks leaves them without that reserve, and cleaning could then never free them.
 

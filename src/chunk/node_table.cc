@@ -211,7 +211,10 @@ ClusterSpace NodeTable::get_space() const {
 
 bool NodeTable::is_limited_by_racks() const {
   const HostSpaces hosts = measure_hosts({});
-  return !hosts.find_surplus_racks().empty() && hosts.has_space_for_stripe();
+  // Without new views, placements keep a limit that the data has outgrown.
+  const bool has_outdated_limit = can_keep_rack_limit_ && !hosts.can_keep_rack_limit();
+  return (has_outdated_limit || !hosts.find_surplus_racks().empty()) &&
+         hosts.has_space_for_stripe();
 }
 
 uint64_t NodeTable::get_window_bytes() const {

@@ -55,6 +55,24 @@ def test_lost_connection_does_not_pass_the_lock_to_a_waiting_guest(start_cluster
         assert "not permitted" in read_output(duplicate)
 
 
+def test_handover_to_the_owner_does_not_pass_the_lock_to_a_later_guest(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    uri = cluster.create_attached_volume("vm", MIB)
+    owner = Client(uri)
+    owner.write(0, b"owner")
+    cluster.kill_nodes("gateway-0")
+    cluster.start_nodes("gateway-0")
+
+    cluster.run("volume", "handover", "vm", "--client", 0)  # The owner has not reconnected yet.
+
+    with run_guest(add_relay(uri)) as duplicate:
+        begin_write(duplicate, 9)
+        wait_until(lambda: has_waiter(cluster) or has_output(duplicate, 0), "the write arrives")
+        assert has_waiter(cluster), read_output(duplicate)
+        assert try_write(Client(uri), TIMEOUT_SECONDS) == "ok"
+        assert "not permitted" in read_output(duplicate)
+
+
 def test_uri_of_a_crashed_owner_writes_through_a_relay(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
     uri = cluster.create_attached_volume("vm", MIB)

@@ -28,6 +28,9 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - A forwarder resets its connection to the holder once the client has closed, so a paused holder may lose the `DISC` that releases the lock.
 - `attach_snapshots` passes no holder to `select_uri_gateway`, so after a change of `nbd_tls` a snapshot's new URI may name a gateway that cannot forward it.
 - Seen in 66 of 82 handovers to a waiting guest: the former owner's next write got `EIO` instead of `EPERM`. Probably `end_instance_writes` closed its connection, which made it a retry.
+- While only some gateways require TLS, an outage of a shard fails every address of a relay once, so the relay may move the volume to the group with TLS.
+- `node remove` accepts the gateway of relayed clients if any other one runs, which a relay that has been stopped since that one's start does not know.
+- A revoked guest process whose connection the relay has ended may get a failing disk instead of a refusal when it opens the same export again.
 - A dead guest's `ACQUIRE` in transit can take a free lock before its `RELEASE`, and fence a second, live destination.
 - If a gateway has stopped reading a direct owner's connection, a TCP timeout may count as a close, which lets a new attach take over.
 - A node without a replica of a forked group keeps the rollback mark until its own group has a leader, or it restarts.

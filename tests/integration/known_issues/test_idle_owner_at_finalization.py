@@ -1,0 +1,27 @@
+"""A direct owner that sends no write between its gateway's upgrade and the finalization."""
+
+import pytest
+
+from harness.cluster import MIB, Cluster
+from harness.known_issue import check_promise, expect_failure
+from harness.releases import run_release
+from harness.scenarios import SMALL_CLUSTER, try_write
+from test_hosts_with_one_uri import DELIVERY_SECONDS, OTHER_HOST, OWNER_HOST, HostClient
+from test_relay_upgrade import upgrade_cluster
+
+
+@pytest.mark.previous_release
+@expect_failure("a gateway learns the owner's address only from a write")
+def test_other_host_waits_for_an_idle_owner(scratch_directory):
+    with run_release("0.4.0", scratch_directory, **SMALL_CLUSTER) as old_cluster:
+        uri = old_cluster.create_attached_volume("vm", MIB)
+        cluster = Cluster(old_cluster.directory)
+        HostClient(uri, OWNER_HOST).write(0, b"owner")
+        upgrade_cluster(cluster, ["metadata", "storage", "worker", "gateway"])
+        owner = HostClient(uri, OWNER_HOST)
+        upgrade_cluster(cluster, ["finalize"])
+        assert owner.read(0, 5) == b"owner"
+
+        outcome = try_write(HostClient(uri, OTHER_HOST), DELIVERY_SECONDS)
+
+        check_promise(outcome == "timeout", f"the other host's write ends with {outcome}")

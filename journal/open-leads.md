@@ -76,6 +76,10 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - After an `EAGAIN` silence, `volume import` may lose its reconnection timeout.
 - On a full cluster, compactions and destages may be unable to replace a late node (`move_fragments`).
 - A clone's `chain_depth` may stop being an upper bound after a partial flattening in another shard skips a map that awaits a full one.
+- A moved volume that is flattened against a sibling reads its holes through that sibling's parent until the sibling is flattened. If that parent is in a third
+  shard, the volume may need a shard that it did not need before (`find_older_sibling`).
+- An automatic flattening of a moved volume may make a concurrent `volume flatten` [skip its snapshots](bugs/flattening-skips-snapshots.md). Two attempts did not show it.
+- While the cluster group was down, writes waited up to 21 s after a majority of their shard had restarted beside one replica with a view. The machine was busy, and the cause is unknown.
 - A flattening scans a sparse volume 1 GiB at a time. A volume of 1 PiB with 1 GiB of scattered writes once delayed the release of
   another volume's snapshot by 68 s.
 - If the backups of a volume group's members lag differently, they may skip different runs, and keep no snapshot in common.

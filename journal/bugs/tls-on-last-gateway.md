@@ -13,11 +13,16 @@ That includes the 30 s after the last client has closed, and an attach whose `--
 because a gateway cannot forward to a holder in the other mode, and because an open with TLS moves the volume to the other default group, away from its plaintext clients.
 From format version 5, any default gateway with TLS may open such a volume, because the URI's may be down or removed.
 
+**Regression.** A model found that this hung direct clients. If their plaintext gateway restarted halfway through the change, a relay took the volume to a gateway with TLS,
+to which theirs cannot forward. Such an open now needs `can_fail_over` in every client's record.
+
 **What remains.** `known_issues/test_tls_on_last_gateway.py` shows these cases.
 
 | Case | Why |
 |---|---|
 | The relay has no authority. | It would have to trust any certificate. |
+| The URI's gateway is down or removed, and a client lacks `can_fail_over`. | It may be a direct client, and the shard cannot tell whether its gateway will return. |
 | TLS is turned off. | A client must not fall back to plaintext. A gateway without TLS could accept `STARTTLS`, but would forward that connection in plaintext. |
 
-**Tests.** `test_guest_with_a_plaintext_uri_outlasts_the_change_to_tls`, `test_guest_follows_the_change_to_tls_without_the_gateway_of_its_uri`.
+**Tests.** `test_guest_with_a_plaintext_uri_outlasts_the_change_to_tls`, `test_guest_follows_the_change_to_tls_without_the_gateway_of_its_uri`,
+`test_plaintext_uri_survives_a_restart_beside_a_gateway_with_tls`.

@@ -90,10 +90,13 @@ bool assign_gateway(const proto::AttachRequest::Item& item, AttachmentState& att
 }
 
 // A relay reaches such a gateway once all plaintext members have failed or have changed to TLS.
+// A plaintext gateway cannot forward to it, so every client must be able to follow the change.
 bool is_tls_successor(const ShardState& state, const AttachmentState& attachment,
                       const proto::OpenAttachmentRequest& request) {
   return state.format_version >= kFormatVersion5 && !attachment.default_group.empty() &&
-         request.group() == kDefaultTlsGroup;
+         request.group() == kDefaultTlsGroup &&
+         std::ranges::all_of(attachment.clients.listed,
+                             [](const auto& entry) { return entry.second.can_fail_over; });
 }
 
 // `group` is that of the attachment's gateway or of a TLS successor, which has opened it. From

@@ -9,6 +9,7 @@ from harness.load import run_tool
 from harness.scenarios import SMALL_CLUSTER, reconfigure_nodes, try_write
 from harness.waiting import wait_until
 from known_issues.test_guest_failover import make_relay_uri
+from test_default_failover import check_guest_is_served_by, start_guest
 from test_hypervisor_settings import attach_through_relay
 
 WRITE_TIMEOUT_SECONDS = 5
@@ -50,3 +51,19 @@ def test_guest_follows_the_change_to_plaintext(cluster):
     reconfigure_nodes(cluster, "gateway-0", nbd_tls="off")
 
     check_write_succeeds(guest)
+
+
+@expect_failure("only the URI's gateway moves a volume with a direct client to TLS", is_strict=True)
+def test_guest_beside_a_direct_client_follows_the_change_to_tls(start_cluster, relay_directory):
+    cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
+    guest = start_guest(cluster, relay_directory)
+    cluster.attach("vm", "--read-only")
+    cluster.kill_nodes("gateway-0")
+    check_guest_is_served_by(cluster, guest, "gateway-1")
+
+    reconfigure_nodes(cluster, "gateway-1", nbd_tls="required")
+
+    outcome = try_write(guest, WRITE_TIMEOUT_SECONDS)
+    reconfigure_nodes(cluster, "gateway-1", nbd_tls="off")
+    check_guest_is_served_by(cluster, guest, "gateway-1")
+    check_promise(outcome == "ok", f"the guest's write ends with {outcome}")

@@ -10,18 +10,20 @@
 | OpenStack could not migrate a volume while the gateway was down. | The API did not return the other addresses. | It returns `failover_addresses`, and the connector passes them to `device add`. |
 | A domain did not skip a revoked URI. | A refusal counted only at the URI's address or the holder's. | One with the tag of the relay's cluster counts at any address. |
 | A read-only URI became the domain's. | `relay add` asked one address, and assumed a writable URI without an answer. | It asks the gateways that the host knows. Without an answer, it refuses to change a domain's URI. |
-| `attach \| ssh HOST caldera relay add` failed while the gateway was down. | A plain URI carries one address. | If that gateway is unreachable, a URI that is printed without `failover_addresses` names a running one. |
 | After the gateway's removal, an idle relay with revoked URIs kept running. | Its check asked only the URI's address. | It asks all gateways that it knows. |
 | `node remove` refused for a volume that no gateway had opened. | The cluster could not tell whether its clients have relays. | An attach that configures a relay with other gateways' addresses records that in its client (format 5). |
 
 **Rejected.** Naming a running gateway in every URI: a relay's name depends on the address. Replacing a gateway that has only left the
 group: once all have left, it is the only one that the older URIs can use.
 
-**What remains.** A URI that was printed before its gateway failed needs `--failover-address` on a host that knows
+**Undone.** A printed URI named a running gateway if the attachment's was unreachable. A model found two hangs of a direct owner with such a URI: `node remove` accepted
+its gateway, and `must_stay_for_direct_owner` barred that gateway from a takeover. Both assume that a URI names the attachment's gateway. A fix must record each client's gateway.
+
+**What remains.** While its gateway is down, a URI needs `--failover-address` on a host that knows
 no other gateway. For a client of `relay add` or OpenStack, `node remove` still asks for `--force` unless the volume is open elsewhere: the cluster cannot tell
 that it has a relay.
 
-**Cost.** The first three need format 5. After a removal, or an attach while the gateway is down, a host
+**Cost.** The first three need format 5. After a removal, a host
 with an older URI of the attachment gets a second relay.
 
-**Tests.** `test_uri_gateway.py`, and `test_device_gateways.py` for `device add`. `known_issues/test_gateway_of_uri.py` shows the older URI.
+**Tests.** `test_uri_gateway.py`, and `test_device_gateways.py` for `device add`. `known_issues/test_gateway_of_uri.py` shows the first `device add`.

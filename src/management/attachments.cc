@@ -296,33 +296,6 @@ std::vector<std::string> list_failover_gateways(const Gateways& gateways, const 
   return names;
 }
 
-// Returns for each attachment the gateway that its URI names instead of an unreachable one, or an
-// empty string. Otherwise the attachment's gateway is kept, because it determines a relay's name.
-Task<std::vector<std::string>> select_substitute_gateways(
-    const Gateways& gateways, std::span<const Attachment> attachments,
-    std::span<const ExistingAttachment> existing, const AttachOptions& options) {
-  std::vector<std::string> substitutes(attachments.size());
-  Reachabilities reachabilities;
-  for (size_t index = 0; index < attachments.size(); ++index) {
-    const std::string& name = attachments[index].gateway;
-    if (!options.is_uri_only || options.gateway || attachments[index].reachability ||
-        existing[index].default_group.empty()) {
-      continue;
-    }
-    const auto running_names = list_failover_gateways(gateways, name, existing[index]);
-    auto names = co_await find_reachable_gateways(*options.client_network, gateways, running_names,
-                                                  reachabilities);
-    if (names.empty() && !gateways.endpoints.at(name).is_up) {
-      names = running_names;  // This host may have no route to any gateway.
-    }
-    if (!names.empty()) {
-      const std::string& holder = existing[index].holder;
-      substitutes[index] = std::ranges::count(names, holder) != 0 ? holder : names.front();
-    }
-  }
-  co_return substitutes;
-}
-
 Task<Result<std::vector<Attachment>>> attach_targets(Context context, const Targets& targets,
                                                      std::vector<ExistingAttachment> existing,
                                                      AttachOptions options) {
@@ -333,8 +306,6 @@ Task<Result<std::vector<Attachment>>> attach_targets(Context context, const Targ
   if (options.is_forced) {
     existing.assign(targets.size(), {});
   }
-  const std::vector<std::string> substitutes =
-      co_await select_substitute_gateways(gateways, attachments, existing, options);
   std::string secrets(2 * targets.size() * kAttachmentSecretSize, '\0');
   context.cluster.get_runtime().random.generate_secret(std::as_writable_bytes(std::span(secrets)));
   proto::AttachRequest prototype;
@@ -370,11 +341,9 @@ Task<Result<std::vector<Attachment>>> attach_targets(Context context, const Targ
             check_compatible(targets[index], {result.gateway(), result.is_shared()}, options));
         // The response to a repeated request names the gateway that the first attempt chose.
         RETURN_IF_ERROR(check_gateway_exists(gateways, result.gateway()));
-        const bool has_substitute =
-            !substitutes[index].empty() && attachments[index].gateway == result.gateway();
         attachments[index].gateway = result.gateway();
-        const std::string& uri_gateway = select_uri_gateway(
-            gateways, has_substitute ? substitutes[index] : result.gateway(), existing[index]);
+        const std::string& uri_gateway =
+            select_uri_gateway(gateways, result.gateway(), existing[index]);
         attachments[index].id =
             AttachmentId(qualify_identifier(targets[index].shard, result.attachment()));
         attachments[index].client = get_client_number(ClientId(result.client()));

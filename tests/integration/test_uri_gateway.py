@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -9,11 +10,14 @@ from harness.client import BLOCK_SIZE, Client
 from harness.cluster import BINARY, MIB
 from harness.gateway_group import NBD_PORT, find_holder
 from harness.relay import get_relay, write_in_new_process
-from harness.scenarios import SMALL_CLUSTER, reconfigure_nodes
+from harness.scenarios import SMALL_CLUSTER, can_read, reconfigure_nodes, try_write
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 from known_issues.test_gateway_of_uri import wait_until_down
 from test_default_failover import check_guest_is_served_by, start_guest
 from test_hypervisor_settings import attach_through_relay
+
+FAILOVER_SECONDS = 5
+READ_TIMEOUT_SECONDS = 60
 
 
 @pytest.fixture
@@ -52,13 +56,12 @@ def test_relay_without_credentials_uses_the_failover_addresses(cluster):
     assert "wrote" in write_as_new_domain(get_relay(cluster)["socket"])
 
 
-def test_plain_uri_names_a_running_gateway(cluster):
-    cluster.create_attached_volume("vm", MIB, "--gateway", "gateway-0")
+def test_plain_uri_names_the_gateway_of_its_attachment(cluster):
+    """'node remove' and the routing of a direct owner assume that gateway."""
+    first_uri = cluster.create_attached_volume("vm", MIB, "--gateway", "gateway-0")
     cluster.kill_nodes("gateway-0")
 
-    assert "serial=" in add_relay(cluster.attach("vm")).stdout
-    assert "wrote" in write_as_new_domain(get_relay(cluster)["socket"])
-    assert cluster.run_json("volume", "info", "vm")["gateway"] == "gateway-0"
+    assert urlsplit(cluster.attach("vm")).netloc == urlsplit(first_uri).netloc
 
 
 def test_relay_learns_of_its_revocation_from_another_gateway(cluster):
@@ -172,3 +175,17 @@ def test_guest_follows_the_change_to_tls_without_the_gateway_of_its_uri(cluster,
     reconfigure_nodes(cluster, "gateway-1", nbd_tls="required")
 
     check_guest_is_served_by(cluster, guest, "gateway-1")
+
+
+def test_plaintext_uri_survives_a_restart_beside_a_gateway_with_tls(cluster, relay_directory):
+    guest = start_guest(cluster, relay_directory)
+    uri = cluster.attach("vm", "--read-only")
+    reconfigure_nodes(cluster, "gateway-1", nbd_tls="required")
+    assert can_read(uri, READ_TIMEOUT_SECONDS)
+
+    cluster.kill_nodes("gateway-0")
+    try_write(guest, FAILOVER_SECONDS)
+    cluster.start_nodes("gateway-0")
+
+    assert can_read(uri, READ_TIMEOUT_SECONDS)
+    check_guest_is_served_by(cluster, guest, "gateway-0")

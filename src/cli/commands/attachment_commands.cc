@@ -74,12 +74,6 @@ void print_attachments(const GlobalOptions& options, const std::vector<Attachmen
   }
 }
 
-AttachOptions get_options_for_printing(const GlobalOptions& options, const Arguments& arguments) {
-  AttachOptions attach_options = arguments.attach;
-  attach_options.is_uri_only = !options.prints_json;
-  return attach_options;
-}
-
 Status attach_for_hypervisor(const GlobalOptions& options, const Arguments& arguments) {
   ASSIGN_OR_RETURN(const auto settings, HypervisorSettings::create(options, arguments.hypervisor));
   ASSIGN_OR_RETURN(const std::string authority_certificate, load_authority_certificate(options));
@@ -103,16 +97,16 @@ Status run_volume_attach(const GlobalOptions& options, const Arguments& argument
   }
   ASSIGN_OR_RETURN(const auto attachments,
                    attach_from_this_host(options, management::attach_volumes, arguments.names,
-                                         get_options_for_printing(options, arguments)));
+                                         arguments.attach));
   print_attachments(options, attachments);
   return {};
 }
 
 Status run_snapshot_attach(const GlobalOptions& options, const Arguments& arguments) {
   ASSIGN_OR_RETURN(const auto names, management::parse_snapshot_names(arguments.names));
-  ASSIGN_OR_RETURN(const auto attachments,
-                   attach_from_this_host(options, management::attach_snapshots, names,
-                                         get_options_for_printing(options, arguments)));
+  ASSIGN_OR_RETURN(
+      const auto attachments,
+      attach_from_this_host(options, management::attach_snapshots, names, arguments.attach));
   print_attachments(options, attachments);
   return {};
 }

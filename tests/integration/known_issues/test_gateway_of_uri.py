@@ -65,18 +65,15 @@ def wait_until_down(cluster, name):
 
 
 @needs_root
-@pytest.mark.parametrize("is_uri_older", [False, pytest.param(True, marks=expect_failure(
-    "a new device knows only the gateway of its URI", is_strict=True))])
-def test_destination_adds_its_device_after_a_failover(cluster, host, is_uri_older):
+@expect_failure("a new device knows only the gateway of its URI", is_strict=True)
+def test_destination_adds_its_device_after_a_failover(cluster, host):
     """The command is the manual's, which has no --failover-address."""
     source_uri = cluster.attach("vm", "--gateway=gateway-0")
-    older_uri = cluster.attach("vm")
     host.run(f"echo '{source_uri}' | caldera device add vm; {format_write('before')}")
     cluster.kill_nodes("gateway-0")
     host.run(format_write("after"))
-    uri = older_uri if is_uri_older else cluster.attach("vm")
 
-    errors = host.run(f"echo '{uri}' | caldera device add destination "
+    errors = host.run(f"echo '{cluster.attach('vm')}' | caldera device add destination "
                       f"--timeout {COMMAND_TIMEOUT_SECONDS} 2>errors >/dev/null || cat errors")
 
     check_promise(not errors, errors)

@@ -1,4 +1,4 @@
-# The attempts of waiting writes fill a small cluster (open)
+# The attempts of waiting writes filled a small cluster
 
 **Found by** a model that tested stalled writes on real processes.
 
@@ -6,9 +6,11 @@
 With waiting writes of 128 KiB on 4 volumes, or of 1 MiB on 16, `writable_bytes` fell from 520 MiB to 0 within 8 s, and then oscillated. The writes of another
 gateway took up to 4.4 s. With 16 volumes, overwrites got `ENOSPC` in 2 of 3 runs instead of waiting. A link that was cut, or that dropped large packets, caused neither.
 
-**Cause.** The probe of a suspect is an empty `Verify`, which passes, so each retry uses the node again and fails at once. `DirectWriter` retries every 100 ms,
-and `JournalWriter` every 250 ms. Each attempt leaves up to 10 fragments for several seconds. Only attempts that hang get a growing delay.
+**Cause.** The probe of a suspect was an empty `Verify`, which passed, so each retry used the node again and failed at once. `DirectWriter` retries every 100 ms,
+and `JournalWriter` every 250 ms. Each attempt leaves up to 10 fragments for several seconds.
 
-**Fix.** None was tried. A candidate is the padded probe of `ping_storage_node`, or a delay that grows with the bytes of the failed attempts.
+**Fix.** A node that fails again soon after its recovery must also answer a `Verify` with 10 KiB of padding. Until then it is unresponsive, and retries wait without sending data.
+That probe uses the control lane, so that it does not break the connection of reads. It costs one more connection from a thread to a flapping node.
+A link that passes 10 KiB and resets only longer transfers still passes the probe.
 
-**Test.** `tests/integration/known_issues/test_retries_fill_disks.py`, an expected failure.
+**Test.** `test_waiting_writes_leave_free_space`.

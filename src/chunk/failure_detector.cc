@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "chunk/hedging.h"
 #include "protocol/geometry.h"
+#include "protocol/reachability_methods.h"
 #include "protocol/storage_methods.h"
 
 namespace caldera {
@@ -16,6 +17,14 @@ constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kMinProbation = 3s;
 constexpr Duration kMaxProbation = 10s;
 constexpr size_t kNodesPerLateNode = 10;
+
+// An empty Verify costs nothing, and checks the node's identity. The node ignores `padding`.
+Task<bool> send_probe(ClusterClient& cluster, NodeId node, BufferChain padding,
+                      rpc::CallOptions options) {
+  const auto result =
+      co_await cluster.call_node(node, methods::kVerify, {}, std::move(padding), options);
+  co_return result || has_error(result, ErrorCode::kUnsupported);
+}
 
 }  // namespace
 
@@ -29,11 +38,18 @@ bool FailureDetector::is_unresponsive(NodeId node) const {
   return (history != histories_.end() && history->second.has_failed_probe) || is_down(node);
 }
 
-// An empty Verify costs nothing, and checks the node's identity.
 Task<bool> FailureDetector::probe_node(NodeId node, Duration timeout) {
-  const auto result =
-      co_await cluster_.call_node(node, methods::kVerify, {}, {}, {.timeout = timeout});
-  co_return result || has_error(result, ErrorCode::kUnsupported);
+  const bool has_answered = co_await send_probe(cluster_, node, {}, {.timeout = timeout});
+  const auto history = histories_.find(node);
+  if (!has_answered || history == histories_.end() ||
+      history->second.probe_delay <= kMinProbeDelay) {
+    co_return has_answered;
+  }
+  // The link to a flapping node may fail only for full-size packets, and each write that tests it
+  // leaves garbage on the other nodes. The control lane keeps such a failure away from reads.
+  BufferChain padding{Buffer::allocate_zeroed(kReachabilityPaddingSize)};
+  co_return co_await send_probe(cluster_, node, std::move(padding),
+                                {.timeout = timeout, .lane = rpc::Lane::kControl});
 }
 
 void FailureDetector::record_failure(NodeId node) {

@@ -1,4 +1,4 @@
-"""The garbage of waiting writes, if a link passes probes but resets every transfer."""
+"""The garbage of waiting writes, if a link passes small packets but resets every transfer."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -8,7 +8,6 @@ import pytest
 from harness.client import Client
 from harness.cluster import MIB
 from harness.firewall import CAN_PARTITION, drop_matching_packets
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER, try_write
 from harness.waiting import TIMEOUT_SECONDS
 
@@ -18,7 +17,6 @@ MAX_PACKET_SIZE = 1500
 
 
 @pytest.mark.skipif(not CAN_PARTITION, reason="needs root")
-@expect_failure("each failed attempt leaves 10 fragments, and attempts follow every 100 ms")
 def test_waiting_writes_leave_free_space(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
     clients = [Client(cluster.create_attached_volume(f"vm-{index}", MIB))
@@ -37,6 +35,6 @@ def test_waiting_writes_leave_free_space(start_cluster):
             time.sleep(0.5)
 
     outcomes = {write.result() for write in writes}
-    check_promise(min_bytes > initial_bytes // 2 and outcomes == {"ok"},
-                  f"{VOLUME_COUNT} waiting writes of 1 MiB lowered writable_bytes from "
-                  f"{initial_bytes} to {min_bytes}, and ended with {outcomes}")
+    assert min_bytes > initial_bytes // 2 and outcomes == {"ok"}, (
+        f"{VOLUME_COUNT} waiting writes of 1 MiB lowered writable_bytes from "
+        f"{initial_bytes} to {min_bytes}, and ended with {outcomes}")

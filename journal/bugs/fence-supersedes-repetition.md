@@ -14,4 +14,7 @@ generation. The shard then has a leader, and needs no limit. The fence is unchan
 
 **Cost.** Such a repetition takes 5 s longer. After a longer election it still fails safely, and must be repeated.
 
+**Open.** With a delay of up to 2.2 s before the first command, 2 of 77 simulated schedules still fail with "has continued without generation 2". In the one traced failure
+of this kind, the group was the cluster group, which `has_starting_shard` excludes. No fix was tried.
+
 **Tests.** `TheFenceOfAFailedRecoveryDoesNotSupersedeItsRepetition`.

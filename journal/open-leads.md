@@ -16,6 +16,7 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 | A displaced client returns after an undetected rollback of the metadata. | [writer-identity.md](writer-identity.md) |
 | Damage to a log's last batch passes for a torn write. No background check finds a wrong cell with a valid checksum. | [bad-sectors.md](bad-sectors.md) |
 | Nodes are selected by name, and a timed-out change of a node or a setting can apply late. An idempotency key older than the last 16,384 counts as new. | `management/` |
+| Seen once: with all storage nodes down, the plan of `force-quorum --backup` omitted a running later shard, and the recovery then stayed unfinished. That shard's data was not read afterwards. | `find_forgotten_shards` takes silent witnesses for the absence of a shard. |
 
 ## Availability
 

@@ -20,9 +20,6 @@ struct AttachOptions {
   std::string host;           // Of the new client, for display.
   // The network of the new client's host. If set, the default gateway is one that it can reach.
   Network* client_network = nullptr;
-  // The client gets no `failover_addresses`, so its URI names another gateway of the default group
-  // if the attachment's is unreachable. Needs `client_network`.
-  bool is_uri_only = false;
   bool has_relay = false;  // The caller passes `failover_addresses` to the client's relay.
 };
 

@@ -1,4 +1,6 @@
 // One slow disk, cut link or dead node neither delays a restart for long, nor costs a voter.
+#include <gtest/gtest-spi.h>
+
 #include <ranges>
 
 #include "cluster/metadata_loss_fixture.h"
@@ -47,6 +49,18 @@ TEST_F(MetadataRestartTest, ARecoveryElectionWaitsForOneSlowDisk) {
   run_for(10s);
   restart_nodes(NodeRole::kMetadata);
   expect_write(5min);
+}
+
+// A known issue: see journal/bugs/restart-on-slow-disks.md.
+TEST_F(MetadataRestartTest, WritesContinueAfterARestartOnSlowDisks) {
+  for (simulation::Node* node : cluster->get_nodes(NodeRole::kMetadata)) {
+    node->disk->set_latency(2s, 2s);
+  }
+  restart_nodes(NodeRole::kMetadata);
+  const Reply& reply = start_request(*client, nbd::Command::kWrite, 0, kBlockSize, 'b');
+  run_for(2min);
+  const bool is_written = reply && *reply;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_written), "is_written");
 }
 
 TEST_F(MetadataRestartTest, TheLongestLogWinsWithoutALinkToOneMember) {

@@ -62,6 +62,11 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - The balancer relieves a hot shard toward the least loaded one, which a shard that is down always is. Each failed move also starts its volumes' cooldown.
 - The balancer's moves of clones keep their reservation, which includes their image if that is in the previous shard. Many may refuse all later moves and removals.
 - A hung disk whose log backlog is full rejects appends at once and passes probes, which may also [fill a small cluster](bugs/failed-attempts-fill-disks.md).
+- Shards count the space of hosts that only the gateways and workers cannot reach. With racks of 4, 4, 4 and 4, and two hosts of one rack cut off in that way,
+  writes waited for 10 to 23 s at 66% full before they exceeded the rack limit. At 80%, overwrites stalled for up to 41 s and got `ENOSPC`, also before 46a197d4.
+- A job carries its write path's `waits_for_rack_space` to another thread's `NodeSelector`, which may undo that thread's own suspension of the rack limit.
+- A gateway suspends the rack limit only when a write times out, so without writes, the destage of a degraded segment may keep failing on full smaller racks.
+- If most nodes are late, `RowReader` hedges no read, so one to a node behind a cut link may wait for its timeout.
 
 ## Tools
 

@@ -46,7 +46,7 @@ answer. It now keeps the first result, which also saves that round in configured
 
 ## Result
 
-[docs/performance.md](../docs/performance.md#gateway-faults) has the run: at most 1.1 s for a kill, 1.0 s for a pause and 1.3 s for a partition. After a planned
+[Another entry](figures-before-0.5.0.md#gateway-faults) has the run: at most 1.1 s for a kill, 1.0 s for a pause and 1.3 s for a partition. After a planned
 move, reads waited 92 ms and writes 240 ms, so writes miss the target of 100 ms. The new holder's writes stayed slow for a second, which was not examined.
 
 A later search for a timeout on that path found none. In the simulator, one relayed volume was written continuously during six moves. The longest write took 46 ms in the

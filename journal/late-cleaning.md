@@ -50,7 +50,7 @@ Each figure is one run on a loaded machine, on a tmpfs. Other parts of the data 
 | Survivors separated by their victim's gain, not by their relocation count | Zipf 85%, 512 MiB disks | 6.59 | 6.48 |
 | The idle threshold | Idle; 128 MiB disks before, 1 GiB after | 34 | 3.2 |
 
-[Sizing](../docs/sizing.md#measured) has the final figures. On disks of 256 MiB, uniform 70% still cost 6.3.
+[Another entry](figures-before-0.5.0.md#production-ratios) has the final figures. On disks of 256 MiB, uniform 70% still cost 6.3.
 A trace showed 1.85 copies for each block where the model gives 1.8 for the remaining space, so small rigs
 mostly measure their overheads.
 

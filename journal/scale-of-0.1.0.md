@@ -1,6 +1,6 @@
 # The scale of 0.1.0, against its targets
 
-Every run behind [docs/scale.md](../docs/scale.md), with the smaller sizes that show how each cost grows, and
+Every run of [the benchmarks](../docs/scale.md) with 0.1.0, with the smaller sizes that show how each cost grows, and
 each target of that release beside its figure. The text describes 0.1.0.
 [bench/README.md](../bench/README.md#many-machines) has the procedure for many machines.
 

@@ -2,7 +2,7 @@
 
 The only run on 1,000 machines failed its commands and checks. No such fleet was available again, so `bench/midnight` got a loss
 of hosts and a flapping rack, and ran once at commit b4a80f5, beside compilers and other test clusters.
-[Scale](../docs/scale.md#with-40000-volumes) has the command and the results. It passed at the first attempt.
+[Scale](../docs/scale.md#with-40000-volumes) has the command, and [another entry](figures-before-0.5.0.md#1000-storage-nodes-with-40000-volumes) the results. It passed at the first attempt.
 
 - Just after the killed nodes had restarted, one `status` found no leader for 9 of 16 shards. The next, 10 s later, found all.
   The cause was not analyzed.

@@ -14,7 +14,7 @@ The first two passed. No more than 500 machines were available, so the third que
 
 ## Method
 
-[The manual](../docs/scale.md#many-machines) has the layout and the results. Each figure is one run. The machines are one-core VMs whose processors
+[The manual](../docs/scale.md#many-machines) has the layout. Each figure is one run. The machines are one-core VMs whose processors
 differ by up to a factor of 2. Their traffic passes through tunnels on the same core, with round trips of at least 2 ms.
 
 | Run | Code | Outcome |

@@ -1,6 +1,6 @@
 # The speed of 0.1.0, against its targets
 
-Every run behind [docs/performance.md](../docs/performance.md), with its commit, and each target of that release
+Every run of [the benchmarks](../docs/performance.md) with 0.1.0, with its commit, and each target of that release
 beside its figure. The text describes 0.1.0.
 
 Unless a section says otherwise, the machine is an otherwise idle VM with 32 AMD EPYC vCPUs, 125 GiB of
@@ -38,7 +38,7 @@ only later change to the servers is how a client closes its connections.
 | Messages and durable disk writes for each operation | 0.56, 0.13 | 0.53, 0.12 | 0.56, 0.14 |
 | Peak memory of all processes, MiB | 2,391 | 2,596 | 2,261 |
 
-![Latency against load](../docs/images/load.svg)
+![Latency against load](images/load.svg)
 
 The plot is one shared run of commit 51c138c, with 0.7 to 1.8 cores of steal time. It omits the first three
 phases, which fill the cluster, and the last two, which overload it.
@@ -203,7 +203,7 @@ All four runs were shared. The first three, of commit 51c138c, lack the
 
 After a gateway is killed, its 1,000 volumes serve from another in 3.3 to 3.4 s. The target is 5 s.
 
-![Write latency over time through four faults](../docs/images/faults.svg)
+![Write latency over time through four faults](images/faults.svg)
 
 - The fault-free p99 drifts with compaction and steal time, so the ratios are rough, and a busy host flatters
   them. A later fault-free phase of the fourth run had 44 ms for writes and 13.4 ms for reads.

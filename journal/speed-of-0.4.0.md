@@ -15,7 +15,7 @@ All runs alternated with 4030d15, on an otherwise idle 32-vCPU VM. No later comm
 
 ## One volume thread, and direct read confirmations
 
-[The manual](../docs/performance.md#the-main-job-before-040) has the medians of ee235f8f. These are its other figures, as 4030d15 / ee235f8f.
+[Another entry](figures-before-0.5.0.md#the-main-job-before-040) has the medians of ee235f8f. These are its other figures, as 4030d15 / ee235f8f.
 
 | Offered ops/s | 25,000 | 50,000 | 80,000 |
 |---|---|---|---|

@@ -1,5 +1,6 @@
 // Damage to chosen cells of chunks, run pages and segments, on the disks of a simulated cluster.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -472,6 +473,24 @@ TEST_P(DamageTest, DeepCheckStartsTheRepairOfWrongCellsWithValidChecksums) {
     EXPECT_EQ(run_check(/*is_deep=*/true).corrupt_fragment_count, indexes.size());
     expect_full_recovery();
   }
+}
+
+class FrequentScrubTest : public DamageTest {
+ protected:
+  void SetUp() override {
+    simulation::ClusterConfiguration configuration;
+    configuration.storage.scrub.pass_interval = 10s;
+    start_and_connect(configuration);
+  }
+};
+
+// A known issue: a scrub pass verifies checksums, and only a deep check compares the parity.
+TEST_F(FrequentScrubTest, WrongCellWithAValidChecksumIsRepaired) {
+  replace_first_row(write_chunk(), 2);
+  run_for(1min);
+
+  const uint64_t corrupt_count = run_check(/*is_deep=*/true).corrupt_fragment_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(corrupt_count, 0), "corrupt_count");
 }
 
 TEST_P(DamageTest, LostRowRecoversWhenItsCellsReturn) {

@@ -1,4 +1,6 @@
 // Faults between the time at which a job writes its chunks and the edit that references them.
+#include <gtest/gtest-spi.h>
+
 #include "cluster/gateway_fixture.h"
 #include "management/attachments.h"
 #include "management/check.h"
@@ -274,7 +276,7 @@ TEST_P(JobRedundancyTest, ThreeRollbacksAtTheTimeOfAnEditAreRepaired) {
   verify_blocks(client, kDataFragmentCount);
 }
 
-// This exceeds the fault model. The edit precedes all announcements, so the leader cannot tell it
+// A known issue: the edit precedes all announcements, so the leader cannot tell it
 // from an edit before the rollback: see journal/incarnations.md.
 TEST_P(JobRedundancyTest, FourRollbacksAtTheTimeOfAnEditAreReportedUntilTheNewerDisksReturn) {
   nbd::Client& client = start_delayed_destage();
@@ -283,7 +285,8 @@ TEST_P(JobRedundancyTest, FourRollbacksAtTheTimeOfAnEditAreReportedUntilTheNewer
   auto newer_images = std::exchange(images, std::move(old_images));
   restore_disks();
   release_edit();
-  EXPECT_EQ(check_cluster().unreadable_disks.size(), 1);
+  const size_t unreadable_count = check_cluster().unreadable_disks.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreadable_count, 0), "Which is: 1");
   images = std::move(newer_images);
   restore_disks();
   run_for(60s);

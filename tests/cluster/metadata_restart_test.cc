@@ -63,6 +63,22 @@ TEST_F(MetadataRestartTest, WritesContinueAfterARestartOnSlowDisks) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_written), "is_written");
 }
 
+// A known issue: a recovery election needs the answer of every member that is not vacated.
+TEST_F(MetadataRestartTest, WritesContinueAfterAPowerLossThatDestroysOneNode) {
+  for (simulation::Node* node : cluster->get_nodes(NodeRole::kMetadata)) {
+    node->process.lose_power();
+    if (node != followers.back()) {
+      node->process.restart();
+    }
+  }
+  const Reply& reply = start_request(*client, nbd::Command::kWrite, 0, kBlockSize, 'b');
+  run_for(1min);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reply.has_value()), "reply");
+  followers.back()->process.restart();
+  EXPECT_TRUE(wait_for_reply(reply));
+}
+
 TEST_F(MetadataRestartTest, TheLongestLogWinsWithoutALinkToOneMember) {
   for (simulation::Node* node : followers) {
     node->process.crash();

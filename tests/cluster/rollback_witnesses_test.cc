@@ -1,4 +1,6 @@
 // Rollbacks of the metadata that the running storage nodes have not heard of.
+#include <gtest/gtest-spi.h>
+
 #include <ranges>
 
 #include "cluster/grown_cluster_fixture.h"
@@ -238,7 +240,7 @@ TEST_F(RollbackWitnessesTest, AChangeThatTimesOutWithoutWitnessesSaysThatItIsApp
               testing::SizeIs(1));
 }
 
-// An expected failure: see "What remains" in journal/bugs/unwitnessed-commit.md.
+// A known issue: see "What remains" in journal/bugs/unwitnessed-commit.md.
 TEST_F(RollbackWitnessesTest, ARollbackOfAllMetadataDisksUndoesACreationWithoutAnyWitness) {
   start_cluster();
   for (simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
@@ -250,7 +252,8 @@ TEST_F(RollbackWitnessesTest, ARollbackOfAllMetadataDisksUndoesACreationWithoutA
   restart_nodes(NodeRole::kMetadata, old_images);
   restart_nodes(NodeRole::kStorage);
   run_for(30s);
-  EXPECT_THAT(run(management::list_volumes(cluster->make_context())).value(), testing::SizeIs(1));
+  const size_t volume_count = run(management::list_volumes(cluster->make_context())).value().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(volume_count, 2), "Which is: 1");
 }
 
 TEST_F(RollbackWitnessesTest, ADiscardWaitsForFourWitnesses) {
@@ -501,7 +504,7 @@ TEST_F(RollbackWitnessesTest, FixedWitnessesThatWereDownDoNotConfirmAHistory) {
   expect_problem(Health::kUnavailable, "was rolled back");
 }
 
-// A limit of the fault model: see "What remains" in journal/bugs/uninformed-witnesses.md.
+// A known issue: see "What remains" in journal/bugs/uninformed-witnesses.md.
 TEST_F(RollbackWitnessesTest, ARollbackIsDetectedOnlyOnceAWitnessOfTheLostWriteStarts) {
   GatewayFixture::start_cluster({.storage_node_count = 2 * kWitnessCount});
   nbd::Client& client = connect(volume_uri);
@@ -515,7 +518,8 @@ TEST_F(RollbackWitnessesTest, ARollbackIsDetectedOnlyOnceAWitnessOfTheLostWriteS
   restart_nodes(NodeRole::kMetadata, old_images);
   std::ranges::for_each(uninformed_processes, &Process::restart);
   run_for(30s);
-  EXPECT_EQ(read_block(connect(volume_uri), 0), std::string(kBlockSize, 0));
+  const bool is_read_stale = read_block(connect(volume_uri), 0) == std::string(kBlockSize, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_read_stale), "is_read_stale");
 
   restart_nodes(NodeRole::kStorage);
   run_for(30s);

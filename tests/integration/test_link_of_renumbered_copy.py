@@ -1,6 +1,9 @@
 """The socket link of a serial number that two copies shared under release 0.4.0."""
 
+import contextlib
 import re
+from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 
@@ -20,9 +23,10 @@ def attach_for_libvirt(cluster: Cluster, name: str) -> str:
     return "nbd+unix:///?socket=" + re.search(r"socket='(.*?)'", element)[1]
 
 
-@pytest.mark.parametrize("has_guest", [False, True])
-def test_domain_element_opens_its_own_volume_after_the_renumbering(scratch_directory, has_guest):
-    with run_release("0.4.0", scratch_directory, **SMALL_CLUSTER) as old:
+@contextlib.contextmanager
+def run_upgraded_cluster(directory: Path) -> Iterator[tuple[Cluster, str]]:
+    """Yields a cluster that has renumbered vm.recovered-1, and the URI of vm's disk element."""
+    with run_release("0.4.0", directory, **SMALL_CLUSTER) as old:
         old.run("volume", "create", "vm", "--size", MIB)
         old.run("metadata", "backup", old.directory / "metadata.backup")
         old.run("metadata", "add-shards", "--total", 2, "--wait")
@@ -43,6 +47,12 @@ def test_domain_element_opens_its_own_volume_after_the_renumbering(scratch_direc
 
         new.run("cluster", "finalize-upgrade", "--yes")
         wait_until(lambda: len(set(get_identifiers(new).values())) == 2, "two identifiers exist")
+        yield new, original_uri
+
+
+@pytest.mark.parametrize("has_guest", [False, True])
+def test_domain_element_opens_its_own_volume_after_the_renumbering(scratch_directory, has_guest):
+    with run_upgraded_cluster(scratch_directory) as (new, original_uri):
         guest = Client(original_uri) if has_guest else None
         if guest:
             guest.write(0, b"copy")

@@ -3,17 +3,19 @@
 import time
 
 from harness.client import Client
-from harness.cluster import MIB
+from harness.cluster import MIB, Cluster
 from harness.disk_copies import copy_disks, restore_disks
 from harness.scenarios import SMALL_CLUSTER, try_write
 from harness.waiting import wait_until
 
 
-def test_three_old_disks_from_a_time_of_vacancies_cause_no_fork(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER | {"metadata_nodes": 7})
+def offer_to_fill_vacancies(cluster: Cluster, uri: str) -> tuple[Client, list[str]]:
+    """Vacates the last 3 of 7 members, and starts them again beside only 3 of the voters.
+
+    Returns a client that has written b"new", and those voters, whose disks have been copied.
+    """
     names = cluster.get_node_names("metadata")
     voter_names, vacant_names = names[:4], names[4:]
-    uri = cluster.create_attached_volume("vm", MIB)
     cluster.kill_nodes(*names)
     cluster.start_nodes(*voter_names)
     # The declaration vacates the members at once, instead of after 20 s.
@@ -29,6 +31,14 @@ def test_three_old_disks_from_a_time_of_vacancies_cause_no_fork(start_cluster):
     cluster.kill_nodes(stale_name)
     copy_disks(cluster, old_names)
     cluster.start_nodes(*vacant_names)
+    return client, old_names
+
+
+def test_three_old_disks_from_a_time_of_vacancies_cause_no_fork(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER | {"metadata_nodes": 7})
+    names = cluster.get_node_names("metadata")
+    voter_names, vacant_names = names[:4], names[4:]
+    client, old_names = offer_to_fill_vacancies(cluster, cluster.create_attached_volume("vm", MIB))
     assert try_write(client, 10, MIB // 2) == "timeout", "three voters have filled a vacancy"
     cluster.kill_nodes(*old_names, *vacant_names)
     restore_disks(cluster, old_names)

@@ -1,6 +1,7 @@
 #include "management/schedules.h"
 
 #include <fmt/chrono.h>
+#include <gtest/gtest-spi.h>
 
 #include "management/attachments.h"
 #include "management/snapshots.h"
@@ -113,6 +114,21 @@ TEST_F(SchedulesTest, WrongClockOfTheLeaderStartsNoRunAndExpiresNothing) {
   }
   simulator.run_for(100s);
   EXPECT_THAT(list_names("web"), testing::ElementsAre(testing::Gt(names.front())));
+}
+
+// A known issue: a schedule follows the median of the metadata nodes' wall clocks.
+TEST_F(SchedulesTest, WrongClocksOfAllNodesExpireNothing) {
+  ASSERT_THAT(run(set_schedule, {.name = "s", .interval_seconds = 100, .keep_count = 1}),
+              is_success());
+  run_until_due(2s);
+  const std::vector<std::string> expected_names = list_names("web");
+  ASSERT_THAT(expected_names, SizeIs(1));
+
+  shift_wall_clocks(744h);
+  simulator.run_for(5s);
+
+  const std::vector<std::string> names = list_names("web");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(names, expected_names), "expected_names");
 }
 
 TEST_F(SchedulesTest, WrongClockOfTheLeaderDoesNotShortenTheTimeInTheTrash) {

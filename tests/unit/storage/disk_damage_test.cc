@@ -1,4 +1,6 @@
 // Damages each page of a populated disk in turn, and interrupts its migration at each write.
+#include <gtest/gtest-spi.h>
+
 #include <map>
 #include <set>
 
@@ -252,6 +254,16 @@ TEST_P(LastBatchTest, BitFlipCostsOnlyItsCell) {
 TEST_P(LastBatchTest, UnreadableSectorCostsOnlyItsCells) {
   disk.make_sector_unreadable(disk_offset);
   expect_other_cells_after_restarts();
+}
+
+// A known issue: recovery cannot distinguish this damage from a torn write.
+TEST_P(LastBatchTest, OverwrittenPageCostsOnlyItsCells) {
+  disk.write_directly(round_down(disk_offset, wal::kPageSize),
+                      random.draw_buffer(wal::kPageSize).get_bytes());
+  ASSERT_TRUE(try_reopen_store());
+
+  const size_t fragment_count = store->get_index().get_fragment_count();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fragment_count, 1), "fragment_count");
 }
 
 TEST_P(LastBatchTest, TornRecordThatPassesForABitFlipIsDropped) {

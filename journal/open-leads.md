@@ -53,7 +53,6 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - Seen once among mixed releases: storage nodes that were cut from the leader stayed down for 75 s.
 - Pinned segments, held snapshots and runs can outgrow a message.
 - Blocks that small writes have replaced count as live until their journal is destaged. One gateway's journal hid 10% of a small cluster, so several may reach the live limit.
-- A rebalance whose put is late may be redirected to a fourth node of a rack if its source is full (`ChunkWriter::Upload::should_abandon`).
 - If over 3 of the hosts without interim disks share a rack, placement may take a fourth interim disk to keep the rack limit.
 - A chunk with all fragments in racks with surplus space has the score 0, so cleaning skips it until it is spread (`compute_victim_score`).
 - While the space budget of repair is used up, the rebuilds of replaced and damaged disks also run one at a time (`RepairPlanner::claim_job`).
@@ -64,7 +63,7 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - A hung disk whose log backlog is full rejects appends at once and passes probes, which may also [fill a small cluster](bugs/failed-attempts-fill-disks.md).
 - Shards count the space of hosts that only the gateways and workers cannot reach. With racks of 4, 4, 4 and 4, and two hosts of one rack cut off in that way,
   writes waited for 10 to 23 s at 66% full before they exceeded the rack limit. At 80%, overwrites stalled for up to 41 s and got `ENOSPC`, also before 46a197d4.
-- A job carries its write path's `waits_for_rack_space` to another thread's `NodeSelector`, which may undo that thread's own suspension of the rack limit.
+- The jobs of two gateway threads share a background thread's `waits_for_rack_space`, so a job that replaces a fragment may follow the other thread's suspension of the rack limit.
 - A gateway suspends the rack limit only when a write times out, so without writes, the destage of a degraded segment may keep failing on full smaller racks.
 - If most nodes are late, `RowReader` hedges no read, so one to a node behind a cut link may wait for its timeout.
 

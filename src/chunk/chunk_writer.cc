@@ -82,7 +82,7 @@ class ChunkWriter::Upload {
     return nodes_.choose_replacement(output_.chunk.placement, index, space_class_, failed_nodes_);
   }
 
-  // The upload then fails instead of exposing the chunk in order to avoid a full node.
+  // The upload then fails instead of exposing the chunk in order to avoid a node.
   void set_optional() { is_optional_ = true; }
 
   void omit_fragment(uint32_t index) { fragments_[index] = Buffer(); }
@@ -170,10 +170,10 @@ class ChunkWriter::Upload {
            });
   }
 
-  bool is_well_spread_with(uint32_t index, NodeId node) const {
+  bool may_redirect_fragment(uint32_t index, NodeId node) const {
     Placement placement = output_.chunk.placement;
     placement[index] = node;
-    return nodes_.is_well_spread(placement);
+    return !is_optional_ || nodes_.is_well_spread(placement);
   }
 
   bool is_foreground() const { return space_class_ == proto::SPACE_CLASS_USER; }
@@ -201,7 +201,7 @@ class ChunkWriter::Upload {
       // A put to a node that is down would outlast the shortage of space.
       if (!replacement || is_last_attempt ||
           (is_full && !writer_.cluster_.find_storage_node(*replacement)->info.is_up()) ||
-          (is_full && is_optional_ && !is_well_spread_with(index, *replacement))) {
+          !may_redirect_fragment(index, *replacement)) {
         status_ = make_error(is_full ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
                              "cannot store fragment {} of chunk {}: node={} attempt_count={}: {}",
                              index, output_.chunk.id, node, attempt_count, status.error());
@@ -237,6 +237,7 @@ class ChunkWriter::Upload {
   bool should_abandon(uint32_t index) {
     const Result<NodeId> replacement = choose_replacement(index);
     return replacement && !nodes_.is_suspect(*replacement) &&
+           may_redirect_fragment(index, *replacement) &&
            (nodes_.is_suspect(output_.chunk.placement[index]) ||
             writer_.redirect_budget_.try_acquire());
   }

@@ -149,6 +149,39 @@ TEST(ChunkRepairTest, RedirectsALateFragment) {
   expect_fully_redundant(fixture, repaired->chunk);
 }
 
+// The source of the move is full, and the only other node is the fourth of its rack.
+TEST(ChunkRepairTest, MoveKeepsTheRackLimitIfItsDestinationIsLateOrFails) {
+  for (const bool is_late : {true, false}) {
+    SCOPED_TRACE(is_late);
+    ObjectIoFixture fixture(20, {.node_count = 13, .rack_count = 4});
+    FakeStorageNode& source = fixture.nodes[3];
+    FakeStorageNode& destination = fixture.nodes[11];
+    FakeStorageNode& fourth_node = fixture.nodes[12];
+    const auto set_spare_state = [&](proto::NodeState state) {
+      fixture.get_node_info(destination.id).set_state(state);
+      fixture.get_node_info(fourth_node.id).set_state(state);
+      fixture.refresh_view();
+    };
+    set_spare_state(proto::NODE_STATE_DRAINING);
+    const Chunk chunk = fixture.write_chunk().value().chunk;
+    source.capacity_bytes = 1;
+    fixture.simulator.run_for(5s);
+    set_spare_state(proto::NODE_STATE_ACTIVE);
+    if (is_late) {
+      destination.delay = 8s;
+    } else {
+      destination.process.crash();
+    }
+
+    const auto index = std::ranges::find(chunk.placement, source.id) - chunk.placement.begin();
+    const auto moved =
+        fixture.run(rebuild_fragments(fixture.io, fixture.session, chunk, to_fragment_mask(index),
+                                      proto::SPACE_CLASS_MOVE, destination.id));
+    EXPECT_EQ(moved.has_value(), is_late);
+    EXPECT_TRUE(fourth_node.fragments.empty());
+  }
+}
+
 TEST(ChunkRepairTest, RebuildsElevenDamagedFragmentsOnElevenHosts) {
   ObjectIoFixture fixture(4 * kDataFragmentCount, {.node_count = kFragmentCount});
   Chunk chunk = fixture.write_chunk().value().chunk;

@@ -50,5 +50,9 @@ although the chunk itself had been repaired after each failure.
 | An old copy of a disk lacks a source's fragment, and nothing reports that. With three of them and one dead node, no copy was made. | Once a source has lost a fragment, those on substitutes count as lost too. Counting them always would add copies to every cluster with six old copies and no failure. | `ChunksSurviveThreeRollbacksAndTheDeathOfANodeOfTheirSources` |
 | The record of a copy replaced the placement of a pending repair, which could then lose its sources before its commit. | A request without a pending edit keeps the recorded placement. | `AddedSourceDoesNotHideAPendingRepair` |
 
-**What remains.** Eight old copies without a failure get no copies, so a source is lost if only four of their originals return. Nothing is copied if no confirmed disk has space. A damaged fragment of a source is not noticed while its node runs. Originals that return after 7 days
+**Eight old copies** without a failure got no copies, so a source was lost if four of them lacked it and the originals of the others returned. From 8 old copies in a source on,
+their fragments now count as lost (`ChunksSurviveTheReturnOfFourOfEightOriginalDisks`, whose read got `EIO` before). Such a chunk gets 5 or more copies for up to 7 days.
+Replacement disks do not count toward the 8, because they were present when the source was written to them.
+
+**What remains.** Nothing is copied if no confirmed disk has space. A damaged fragment of a source is not noticed while its node runs. Originals that return after 7 days
 [cannot be covered with finite space](../losses-beyond-the-fault-model.md), as `ChunksSurviveALateReturnOfTheOriginalDisks` shows.

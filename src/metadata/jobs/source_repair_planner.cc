@@ -9,12 +9,36 @@
 namespace caldera {
 namespace {
 
+// With this many old copies, 4 can lack a source while the originals of the others return.
+constexpr uint32_t kMinCriticalOldCopyCount = 2 * (kParityFragmentCount + 1);
+
+bool is_substitute(const proto::StorageNodeInfo& info) {
+  return info.substitution_time() != 0 && !info.accepts_data_loss();
+}
+
+// Returns the substitutes that have replaced no other disk, and so are old copies of themselves.
+HashSet<NodeId> find_old_copies(const HashMap<NodeId, StorageNode>& nodes) {
+  HashMap<std::string_view, uint32_t> disk_counts;
+  for (const auto& [id, node] : nodes) {
+    ++disk_counts[node.info.name()];
+  }
+  HashSet<NodeId> old_copies;
+  for (const auto& [id, node] : nodes) {
+    if (is_substitute(node.info) && disk_counts.at(node.info.name()) == 1) {
+      old_copies.insert(id);
+    }
+  }
+  return old_copies;
+}
+
 // Decides which fragments of one chunk need a copy.
 class SourceDiagnosis {
  public:
-  SourceDiagnosis(const HashMap<NodeId, StorageNode>& nodes, const ClusterConditions& cluster,
-                  Instant failure_time, ShardId shard, const Chunk& chunk)
+  SourceDiagnosis(const HashMap<NodeId, StorageNode>& nodes, const HashSet<NodeId>& old_copies,
+                  const ClusterConditions& cluster, Instant failure_time, ShardId shard,
+                  const Chunk& chunk)
       : nodes_(nodes),
+        old_copies_(old_copies),
         cluster_(cluster),
         failure_time_(failure_time),
         shard_(shard),
@@ -69,10 +93,8 @@ class SourceDiagnosis {
   }
 
   FragmentMask find_fragments_on_substitutes(const Chunk& stripe) const {
-    return select_fragments([&](uint32_t index) {
-      const proto::StorageNodeInfo& info = get_info(stripe.placement[index]);
-      return info.substitution_time() != 0 && !info.accepts_data_loss();
-    });
+    return select_fragments(
+        [&](uint32_t index) { return is_substitute(get_info(stripe.placement[index])); });
   }
 
   // Whether `node` returns if the disk of the chunk's fragment `index` leaves.
@@ -95,8 +117,12 @@ class SourceDiagnosis {
   // only after 4 original disks have returned.
   bool is_degraded(const Chunk& stripe) const {
     FragmentMask lost = find_lost_fragments(stripe);
-    // An old copy reports no fragment of a source. Without a failure, their copies cost too much.
-    lost |= lost == 0 ? 0 : find_fragments_on_substitutes(stripe);
+    // An old copy reports no fragment of a source. Copies for a few of them would cost too much.
+    const uint32_t old_copy_count = std::ranges::count_if(
+        stripe.placement, [&](NodeId node) { return old_copies_.contains(node); });
+    if (lost != 0 || old_copy_count >= kMinCriticalOldCopyCount) {
+      lost |= find_fragments_on_substitutes(stripe);
+    }
     uint32_t original_count = 0;
     for (const uint32_t index : list_fragments(lost)) {
       original_count += select_fragments([&](uint32_t chunk_index) {
@@ -108,6 +134,7 @@ class SourceDiagnosis {
   }
 
   const HashMap<NodeId, StorageNode>& nodes_;
+  const HashSet<NodeId>& old_copies_;
   const ClusterConditions& cluster_;
   Instant failure_time_;  // A node that has been down since then has failed.
   ShardId shard_;
@@ -145,6 +172,7 @@ void SourceRepairPlanner::advance_sweep(const HashMap<NodeId, StorageNode>& node
     }
     return source.version() > first_versions->at(source.map());
   };
+  const HashSet<NodeId> old_copies = find_old_copies(nodes);
   auto position = records.lower_bound({state_.shard, sweep_.value_or(ObjectId())});
   for (size_t source_count = 0; position != records.end() && position->first.first == state_.shard;
        ++position) {
@@ -156,8 +184,8 @@ void SourceRepairPlanner::advance_sweep(const HashMap<NodeId, StorageNode>& node
     source_count += position->second->sources().size();
     if (const std::optional<Chunk> chunk = state_.find_chunk(id);
         chunk && !claimed_chunks_.contains(id)) {
-      const SourceDiagnosis diagnosis(nodes, cluster_, get_time() - options_.repair_delay,
-                                      state_.shard, *chunk);
+      const SourceDiagnosis diagnosis(nodes, old_copies, cluster_,
+                                      get_time() - options_.repair_delay, state_.shard, *chunk);
       if (const FragmentMask targets = diagnosis.select_targets(*position->second, is_newer);
           targets != 0) {
         queue_.emplace(id, targets);

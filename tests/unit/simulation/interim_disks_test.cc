@@ -205,6 +205,21 @@ class CompactionSourceTest : public SourceRepairTest {
     discard_most_blocks("a");
     ASSERT_GT(count_calls("retain_sources"), 0);
   }
+
+  // Retains the sources. Then `disk_count` further nodes in turn get old copies that lack them.
+  void roll_back_disks_of_sources(size_t disk_count) {
+    const size_t first_index = GetParam().substitute_count;
+    std::vector<MonitoredDisk::Image> early_images;
+    early_images.reserve(disk_count);
+    for (size_t index = 0; index < disk_count; ++index) {
+      early_images.push_back(nodes[first_index + index]->monitored_disk->save_image());
+    }
+    retain_compaction_sources();
+    for (size_t index = 0; index < disk_count; ++index) {
+      nodes[first_index + index]->swap_disk(std::move(early_images[index]));
+      simulator.run_for(25s);  // For the repair of the chunks.
+    }
+  }
 };
 
 TEST_P(CompactionSourceTest, ChunksSurviveTheDeathOfFourNodesOfTheirSources) {
@@ -225,19 +240,21 @@ TEST_P(CompactionSourceTest, ChunksSurviveTheDeathOfFourNodesOfTheirSources) {
 
 // Nothing reports that a disk lacks the fragment of a source.
 TEST_P(CompactionSourceTest, ChunksSurviveThreeRollbacksAndTheDeathOfANodeOfTheirSources) {
-  std::vector<MonitoredDisk::Image> early_images;
-  for (size_t index = 4; index < 7; ++index) {
-    early_images.push_back(nodes[index]->monitored_disk->save_image());
-  }
-  retain_compaction_sources();
-  for (size_t index = 4; index < 7; ++index) {
-    nodes[index]->swap_disk(std::move(early_images[index - 4]));
-    simulator.run_for(25s);  // For the repair of the chunks.
-  }
+  roll_back_disks_of_sources(3);
   for (Node* const node : nodes | std::views::drop(kFragmentCount)) {
     node->process.restart();
   }
   nodes[7]->process.crash();
+  simulator.run_for(1min);
+  worker.crash();
+  return_disks();
+  expect_intact("a");
+}
+
+// Four old copies lack the sources, and the other four have the chunks until their originals
+// return.
+TEST_P(CompactionSourceTest, ChunksSurviveTheReturnOfFourOfEightOriginalDisks) {
+  roll_back_disks_of_sources(4);
   simulator.run_for(1min);
   worker.crash();
   return_disks();

@@ -81,12 +81,27 @@ TEST_F(ManyGatewaysTest, OverloadDoesNotFillTheDisksWithRejectedAttempts) {
   EXPECT_LT(resent_bytes, written_bytes);
 }
 
-// A known issue: the gateways of a new cluster take their shares from a view that lacks the others.
-TEST_F(ManyGatewaysTest, OverloadOfANewClusterCausesNoEnospc) {
-  ASSERT_NO_FATAL_FAILURE(start_with_full_volumes(0s));
-  may_get_enospc = true;
+class NewClusterOverload : public ManyGatewaysTest {
+ public:
+  uint64_t count_failed_writes(Duration initial_delay) {
+    start_with_full_volumes(initial_delay);
+    may_get_enospc = true;
+    run(run_load(20s));
+    TearDown();
+    return failed_write_count;
+  }
 
-  run(run_load(20s));
+ private:
+  void TestBody() override {}
+};
+
+// A known issue: the gateways of a new cluster take their shares from a view that lacks the others.
+// About 3 of 4 schedules show it, so the test tries several.
+TEST(ManyGatewaysStartTest, OverloadOfANewClusterCausesNoEnospc) {
+  uint64_t failed_write_count = 0;
+  for (Duration delay = 0ms; delay < 5ms && failed_write_count == 0; delay += 1ms) {
+    ASSERT_NO_FATAL_FAILURE(failed_write_count = NewClusterOverload().count_failed_writes(delay));
+  }
 
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_write_count, 0), "failed_write_count");
 }

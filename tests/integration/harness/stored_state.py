@@ -164,7 +164,7 @@ def write_version_3_state(writer: HistoryWriter, prefix: str) -> None:
         path = Path(settings.partition("server.path=")[2].partition(",")[0])
         modify_regions(Client(f"nbd+unix:///?socket={path}"), writer.contents[name], writer.random,
                        20)
-        run_caldera("relay", "remove", path.stem, "--force", env=environment)
+        run_caldera("relay", "remove", path.resolve().stem, "--force", env=environment)
 
 
 def write_version_4_state(writer: HistoryWriter, prefix: str) -> None:

@@ -1,7 +1,8 @@
 # Journal
 
 Each entry records one design decision: the problem, the options, their numbers, and what failed. An entry describes the
-code of its time, and [the manual](../docs) the current one. [bugs/](bugs) has one entry for each bug.
+code of its time, and [the manual](../docs) the current one. [bugs/](bugs) has one entry for each bug. Those about the arbitration of writers before 0.4.0
+name open cases and tests that ended with [the ownership lock](ownership.md). [The README](../README.md#known-issues) lists what is open.
 Commit 5e7745e8 combines the first part of the work on 0.4.0, so the commits that entries name from that part no longer exist.
 
 ## The write path

@@ -1,6 +1,6 @@
 # Admitted limits that were examined and remain
 
-A model examined these by reading. None was reproduced or attempted, and no test shows them.
+A model examined these by reading. None was reproduced or attempted then. The first and the third now have expected failures, in `disk_damage_test.cc` and `damage_test.cc`.
 
 | Limit | Why it remains |
 |---|---|

@@ -101,3 +101,4 @@ E to G never return. In the other, D stops, a leader of 0.3.0 takes E to G back 
 copies, beside D. The four running nodes have the same disks in both runs, and property 2 requires the first to elect a leader. Only evidence
 from elsewhere separates the runs, and the witnesses provide it: the fork serves nothing, and halts. When the three current disks return, they and
 E to G are a quorum, before which D [abandons the fork](bugs/returned-disks.md). That last step was reasoned, and not run with disks of 0.3.0.
+`known_issues/test_vacancy_of_old_release.py` shows the halt.

@@ -12,7 +12,7 @@ remove a good object of a concurrent writer, after a download that only seemed d
 
 **Cost.** A backup reads the index of every region, and lists each sequence that it shares. A resumed backup downloads what it had uploaded.
 
-**What remains.** A pack that is damaged later has the same listing. Only a download shows that, so it needs `backup verify`.
+**What remains.** A pack that is damaged later has the same listing. Only a download shows that, so it needed `backup verify` until [a later fix](shared-damaged-pack.md).
 
 **Tests.** `RepositoryTest.BackupAfterAMissingObjectRestores`, `TruncatedObjectsOfAnEarlierAttemptAreReplaced`, `AcknowledgedUploadThatIsNotStoredIsRepeated`,
 and `test_retry_replaces_the_half_of_an_interrupted_upload`.

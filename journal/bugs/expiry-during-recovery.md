@@ -12,6 +12,6 @@ Found by a model testing the operator's tools of release 0.4.0, on real processe
 shard has taken the new ones, and from version 5 on a suspended shard ignores the request. The second rule alone failed the test: the surviving
 leader had the deletion in its uncommitted log, which the forced quorum applied before the suspension.
 
-**What remains.** `trash restore` still waits for every shard.
+The wait of `trash restore` for every shard was [fixed later](trash-needs-every-shard.md).
 
 The tests are in `tests/integration/test_expiry_during_recovery.py`.

@@ -13,4 +13,4 @@ Reserving the name itself with an empty object would need no second name, but SI
 
 **What remains.** On such a server, another program's object is replaced if it appears between the last check and the completion. No request can exclude that.
 
-**Tests.** `test_s3_faults.py`.
+**Tests.** `test_s3_faults.py`. `known_issues/test_export_overwrite.py` shows what remains.

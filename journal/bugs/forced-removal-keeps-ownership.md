@@ -10,6 +10,6 @@ wait. `volume unmap --force` also revokes the client, and is not affected.
 `GuestDevice::may_reconnect` then expects another connection. `DeviceSupervisor::restore_connection` finds the device, and tries to
 reconnect it twice a second, which Debian's kernel refuses.
 
-**Open.** `device remove` could tell the relay of the removal, or the relay could parse the rest of a closed connection's input.
+**Fix.** See [relay-input-limits.md](relay-input-limits.md).
 
-**Test.** `test_forced_removal_releases_the_volume` is expected to fail with 40 writes.
+**Test.** `test_forced_device_removal.py`.

@@ -14,4 +14,4 @@ The link then stays as a dangling one that names the copy's relay, so that an at
 **Cost.** The element of `vm` opens nothing until `vm` is attached again, and a guest with the copy's former element cannot reconnect. Until either volume is attached
 again, the link is as release 0.4.0 left it.
 
-**Test.** `test_link_of_renumbered_copy.py`.
+**Test.** `test_link_of_renumbered_copy.py`. `known_issues/test_link_of_recovered_copy.py` shows the link before those attaches.

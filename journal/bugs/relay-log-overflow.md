@@ -9,6 +9,6 @@ connected, and all guests of that relay wait. QEMU, libnbd and the kernel receiv
 **Cause.** `LoggedStream::send_output` marks requests as answered only when the previous batch of replies has been sent. Finished writes
 therefore stay in the `ConnectionLog`, while `nbd::Transmission` has released their memory and accepts more.
 
-**Open.** `LoggedStream::receive_bytes` could stop reading while the log is nearly full.
+**Fix.** See [relay-input-limits.md](relay-input-limits.md).
 
-**Test.** `test_relay_survives_writes_behind_an_unread_reply` is expected to fail with 140 writes.
+**Test.** `test_relay_log_overflow.py`.

@@ -8,7 +8,6 @@ Behind two writes of 15 MiB, the read succeeds. The manual promises that reads t
 **Cause.** The relay serves its guest with `nbd::Transmission`, whose parser stops at `kMaxPendingWriteBytes`. The
 [second connection](read-behind-resent-write.md) only helps a read that the relay has parsed.
 
-**Open.** The relay could accept what a guest's queue holds, which is 16 requests of 32 MiB for QEMU, and still send only 32 MiB to the
-gateway. Its [connection log](relay-log-overflow.md) would need room for that.
+**Fix.** See [relay-input-limits.md](relay-input-limits.md).
 
-**Test.** `test_read_continues_behind_waiting_writes` is expected to fail with writes of 17 MiB.
+**Test.** `test_relay_read_behind_large_writes.py`.

@@ -9,7 +9,6 @@ guest's requests get no reply and QEMU never reconnects, until the process is ki
 keeps the guest's socket open for as long as that path exists, and no relay can reach it. If it answers the second or third attempt
 instead, the relay discards the received descriptors, which closes the guest's connection.
 
-**Open.** The relay could wait for a store that accepts connections, or resume the descriptors whenever they arrive. A store could exit
-once its path refers to another socket.
+**Fix.** See [relay-restart-gaps.md](relay-restart-gaps.md).
 
-**Test.** `test_guest_continues_after_a_restart_beside_a_paused_store` is expected to fail with the long pause.
+**Test.** `test_stalled_descriptor_store.py`.

@@ -12,5 +12,6 @@ The first two need format 5. Before that, a restart ends only the maintenance of
 
 Operators' permits still share ID 0, because `maintenance end` has no argument that could name a holder. It ends all permits of its
 nodes. A new host does not inherit its rack's permit. Cost: a restart that is repeated without `--from` does not end the failed run's permit.
+[A later fix](permit-holders.md) gave the permits holders, and let a new host inherit them.
 
 The tests are `tests/integration/test_stop_permits.py` and `tests/unit/metadata/stop_permits_test.cc`.

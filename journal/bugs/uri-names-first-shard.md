@@ -11,6 +11,6 @@ it for the identity, and the gateway starts its open at the URI's shard.
 
 **Cost.** The export name of such a URI is up to 18 characters longer.
 
-**What remains.** A gateway has one open for each attachment. While that waits for the previous shard on behalf of an older URI, so does the newer one.
+A gateway has one open for each attachment. While that waited for the previous shard on behalf of an older URI, so did the newer one. That was [fixed later](open-behind-older-uri.md).
 
 **Test.** `MoveRedirectTest.UriFromAfterAMoveNamesTheNewShard`.

@@ -12,4 +12,4 @@ With 60 s, the return of the leadership 30 s after a restart delayed an expiry b
 **What remains.** A schedule needs the calendar. Each step forward of most clocks starts one run, whose retention deletes each volume's oldest snapshot.
 Counting time there would also drop the run that is due after an outage.
 
-**Test.** `TrashTest.WrongClocksOnAllNodesExpireNothingEarly`.
+**Test.** `TrashTest.WrongClocksOnAllNodesExpireNothingEarly`. `SchedulesTest.WrongClocksOfAllNodesExpireNothing` is an expected failure.

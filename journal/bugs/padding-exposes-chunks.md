@@ -7,15 +7,15 @@
 Writes of 260 KiB exposed chunks at 83%, and continued at about 4 MiB/s until 95%. Writes of 1 MiB exposed none at 90%.
 
 The padding also takes the reserve for repair. 14 hosts of 1 GiB were filled to 99% of `writable_bytes` with 256 KiB writes, and one stopped. After 90 s,
-708 and 828 chunks still lacked a fragment in 2 runs. With 1 MiB writes, none did after 45 s. No test covers this symptom.
+708 and 828 chunks still lacked a fragment in 2 runs. With 1 MiB writes, none did after 45 s.
 
 **Cause.** A row has a checksum, and a fragment takes whole pages, so one of 32 KiB takes 36 KiB. The live bytes count only blocks. The small rack is therefore full
 while `HostSpaces::can_keep_rack_limit` still holds: placement gives up the limit, and the gateway throttles as in a full cluster.
 
-**Fix.** Below the low watermark, compaction coalesces chunks below 640 KiB, so at most 5% of padding remains. Writes
+**Fix.** Below the low watermark, and from format version 5, compaction coalesces chunks below 640 KiB, so at most 5% of padding remains. Writes
 [wait for that](uncounted-garbage-drops-rack-limit.md). Counting the padding as live was rejected on paper: it would end the rack limit at the same fill.
 
-**Test.** `test_chunk_padding.py`.
+That also returns the reserve, because repair lowers the free share to that watermark. With 14 disks of 128 MiB, filled to 86%, release 0.4.0 left 2,099 chunks
+degraded after 90 s, and this one none after 60 s. The run with disks of 1 GiB was not repeated.
 
-**Open.** The reserve for repair may be fixed too, because repair lowers the free share to that watermark. That case was not run again on real processes.
-Simulated clusters of 12 and 14 disks of 256 MiB, filled by 260 KiB writes, rebuilt a node with and without the fix.
+**Tests.** `test_chunk_padding.py`, and `SpaceTest.PaddingOfSmallChunksYieldsItsSpaceToRepair`, which leaves 1,089 chunks degraded without the fix.

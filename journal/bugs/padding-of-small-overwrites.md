@@ -17,6 +17,14 @@ Disks of 256 MiB or more, whose live limit leaves more space, were not tried.
 **Cause**, from the code. When space is low, gateways destage all tails, so each overwrite becomes a chunk of 88 KiB. `is_padding_due` starts that earlier
 on several gateways. Compaction merges no fewer than `kMinCoalescedChunkCount` (8) small chunks of a range, so each range can keep 7.
 
-**Open.** A lower count on a full cluster needs a new field in `RelocationPolicy`, and changes to `may_need_compaction` and `is_scan_worthwhile`.
+A busy shard did not even merge 8, because `is_scan_worthwhile` weighed their padding against the overhead of a job.
 
-**Test.** `tests/integration/known_issues/test_padding_of_small_overwrites.py`, an expected failure. It fails in the third round of overwrites.
+**Fix.** Below a free share of 0.75%, compaction merges from 2 small chunks on, and ignores that overhead. Each such job leaves at most one small chunk, so the
+jobs end. The worker recognizes the policy by its `small_chunk_block_count` (`reclaims_padding`). An older worker would merge nothing and get the same job again,
+so a shard uses that policy only from format version 5.
+
+With 91% and 4 gateways, the load then had no error, and the longest write took 1.9 s.
+
+**Cost.** On a full cluster, each such overwrite may take a compaction job. A shard also keeps examining the ranges that have 2 to 7 small chunks.
+
+**Test.** `tests/integration/test_padding_of_small_overwrites.py`, which failed in the third round of overwrites without the fix.

@@ -105,7 +105,8 @@ VictimSelection select_victims(std::span<const Chunk> chunks, const proto::Compa
   selection.live_block_count = block_count;
   std::ranges::for_each(small_chunks, add_if_within_limits, &Candidate::chunk);
   selection.coalesces_small_chunks =
-      selection.victims.size() - scored_count >= kMinCoalescedChunkCount;
+      selection.victims.size() - scored_count >=
+      (reclaims_padding(policy) ? kMinPaddedChunkCount : kMinCoalescedChunkCount);
   if (selection.coalesces_small_chunks) {
     selection.live_block_count = block_count;
   } else {

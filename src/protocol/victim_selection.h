@@ -10,8 +10,18 @@
 
 namespace caldera {
 
-// Fewer small chunks than this are not coalesced.
+// Fewer small chunks than this are not coalesced, unless the policy reclaims their padding.
 inline constexpr size_t kMinCoalescedChunkCount = 8;
+inline constexpr size_t kMinPaddedChunkCount = 2;
+
+// The checksums take a further page of each fragment, which is over 5% of a smaller chunk. The live
+// bytes omit that padding, so writes and repair may need its space.
+inline constexpr uint32_t kPaddedChunkBlockCount = 20 * kDataFragmentCount;
+
+// Whether `policy` coalesces small chunks to free space, and not only to bound their number.
+inline bool reclaims_padding(const proto::RelocationPolicy& policy) {
+  return policy.small_chunk_block_count() == kPaddedChunkBlockCount;
+}
 
 struct VictimSelection {
   std::vector<const Chunk*> victims;

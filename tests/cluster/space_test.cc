@@ -316,6 +316,20 @@ TEST_F(SpaceTest, ReplacedDiskIsRebuiltInAFullClusterWithManySmallTails) {
   EXPECT_EQ(get_status().degraded_chunk_count, 0);
 }
 
+// The blocks fit on 13 nodes, but not with the eighth that their fragments take in addition.
+TEST_F(SpaceTest, PaddingOfSmallChunksYieldsItsSpaceToRepair) {
+  start_nodes(14, 64 * kMiB);
+  fill_write_size = 256 * kKiB;
+  for (const uint64_t end = get_status().writable_bytes * 86 / 100; filled_size < end;) {
+    ASSERT_TRUE(append_data());
+  }
+  run_for(10s);
+  apply_to_nodes(1, &Process::crash);
+  run_for(3min);
+
+  EXPECT_EQ(get_status().degraded_chunk_count, 0);
+}
+
 class SmallTailsTest : public SpaceTest {
  protected:
   // Fills the cluster beside 400 tails of one block on 4 gateways, and replaces a disk. Returns the

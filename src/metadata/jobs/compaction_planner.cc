@@ -31,10 +31,6 @@ constexpr double kMinVictimScoreShare = 0.75;
 // While the best range is claimed, others are cleaned only if they have this share of its score.
 constexpr double kMinConcurrentScoreShare = 0.25;
 
-// The checksums take a further page of each fragment, which is over 5% of a smaller chunk. The live
-// bytes omit that padding, so writes and repair may need its space.
-constexpr uint32_t kPaddedChunkBlockCount = 20 * kDataFragmentCount;
-
 constexpr double kUnreachableScore = std::numeric_limits<double>::infinity();
 
 bool is_cleaning(const proto::CompactionJob& job) {
@@ -307,9 +303,11 @@ std::optional<proto::CompactionJob> CompactionPlanner::plan_scan(const Subject& 
       counts_all ? compute_min_scan_yield(0)
                  : std::max(compute_min_scan_yield(activity_.estimate_free_fraction()),
                             std::min(get_min_victim_gain() / 2, compute_min_scan_yield(1)));
+  // Writes wait for the space of padding, so the overhead of a job does not count.
+  const bool is_urgent = selection.coalesces_small_chunks && reclaims_padding(job.relocation());
   // What a released version frees is unknown until the runs are merged.
   if (subject.map.has_released_versions(subject.range) ||
-      is_scan_worthwhile(subject.range, selection, min_yield, is_idle())) {
+      is_scan_worthwhile(subject.range, selection, min_yield, is_idle() || is_urgent)) {
     return limit_relocation(job, selection.live_block_count);
   }
   subject.tracked.has_deletions &= !is_thorough;
@@ -368,9 +366,11 @@ proto::CompactionJob CompactionPlanner::make_job(const Subject& subject) const {
   policy.set_max_block_count(
       std::min({block_count, capacity, range.chunks.get_live_block_count()}));
   policy.set_min_score(kUnreachableScore);
+  // An older worker needs kMinCoalescedChunkCount chunks, so its job would be repeated without end.
+  const bool needs_padding_space =
+      is_critical(cluster_.get_space()) && state_.format_version >= kFormatVersion5;
   policy.set_small_chunk_block_count(
-      std::max(options_.small_chunk_block_count,
-               is_critical(cluster_.get_space()) ? kPaddedChunkBlockCount : 0));
+      std::max(options_.small_chunk_block_count, needs_padding_space ? kPaddedChunkBlockCount : 0));
   policy.set_max_chunk_block_count(cluster_.get_relocation_budget().chunk_block_count);
   for (const NodeId node : cluster_.get_absent_nodes()) {
     policy.add_absent_nodes(node.value);

@@ -13,6 +13,14 @@ constexpr double kIdleMinScanYield = 0.01;
 constexpr uint64_t kMaxEntriesPerCoalescedBlock = 256;
 constexpr uint64_t kMinMeanChunkBlockCount = kMaxChunkBlockCount * 7 / 8;
 
+size_t count_padded_chunks(const RangeState& range) {
+  size_t count = 0;
+  for (const Chunk& chunk : range.chunks) {
+    count += chunk.live_block_count > 0 && chunk.block_count < kPaddedChunkBlockCount ? 1 : 0;
+  }
+  return count;
+}
+
 }  // namespace
 
 uint64_t count_entries(const RangeState& range) {
@@ -50,7 +58,8 @@ CleaningBatch find_cleaning_batch(const RangeState& range, const VictimSelection
 bool may_need_compaction(const MapState& map, const RangeState& range) {
   return range.runs.size() > 1 || range.has_lost_data() || map.has_released_versions(range) ||
          range.chunks.size() >= kMinCoalescedChunkCount || count_overwritten_blocks(range) > 0 ||
-         range.chunks.get_live_block_count() < range.chunks.get_stored_block_count();
+         range.chunks.get_live_block_count() < range.chunks.get_stored_block_count() ||
+         count_padded_chunks(range) >= kMinPaddedChunkCount;
 }
 
 bool is_scan_worthwhile(const RangeState& range, const VictimSelection& selection,

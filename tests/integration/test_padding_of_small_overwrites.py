@@ -4,7 +4,6 @@ import time
 
 from harness.client import BLOCK_SIZE, Client
 from harness.cluster import MIB
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER, get_outcome
 from harness.waiting import TIMEOUT_SECONDS
 
@@ -13,7 +12,6 @@ FILL_PERCENT = 92  # Of the initial `writable_bytes`.
 ROUND_COUNT = 16  # Each round overwrites 400 KiB.
 
 
-@expect_failure("compaction merges no fewer than 8 small chunks, so their padding fills the disks")
 def test_small_overwrites_fit_in_the_free_space(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
     data_mib = cluster.get_status()["writable_bytes"] * FILL_PERCENT // 100 // MIB
@@ -29,4 +27,4 @@ def test_small_overwrites_fit_in_the_free_space(start_cluster):
                    for client in clients]
         outcomes = {get_outcome(client, cookie, TIMEOUT_SECONDS)
                     for client, cookie in zip(clients, cookies)}
-        check_promise(outcomes == {"ok"}, f"round {round_index} has the outcomes {outcomes}")
+        assert outcomes == {"ok"}, f"round {round_index} has the outcomes {outcomes}"

@@ -11,6 +11,8 @@ and `JournalWriter` every 250 ms. Each attempt leaves up to 10 fragments for sev
 
 **Fix.** A node that fails again soon after its recovery must also answer a `Verify` with 10 KiB of padding. Until then it is unresponsive, and retries wait without sending data.
 That probe uses the control lane, so that it does not break the connection of reads. It costs one more connection from a thread to a flapping node.
-A link that passes 10 KiB and resets only longer transfers still passes the probe.
 
 **Test.** `test_waiting_writes_leave_free_space`.
+
+**Open.** A link that resets only transfers over 10 KiB, which no MTU explains, passes the probe and still fills the cluster (`known_issues/test_link_that_passes_probes.py`).
+Only a probe as large as a fragment, up to 4 MiB, would cover every such limit. That was not built: in a congested cluster many nodes flap, and each thread would send them such probes.

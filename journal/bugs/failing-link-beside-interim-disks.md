@@ -9,6 +9,9 @@ large packets, a pause and a disk that hangs or fails delayed them by at most 4 
 **Cause.** `NodeSelector::limit_provisional_nodes` prefers a suspect to a fourth provisional node, unless the suspect has failed a probe. It cannot tell
 a late put from a failed one, and probes are small. By the code, the wait ends when the disks cease to be provisional, after 10 minutes.
 
-**Open.** A fourth provisional node makes the write unreadable if the original disks return, which is worse than the wait.
+**Fix.** The [probe with 10 KiB of padding](failed-attempts-fill-disks.md), 05bcf369, fails on such a link, so the write takes a fourth provisional node.
 
-**Test.** `tests/integration/known_issues/test_failing_link_beside_interim_disks.py`, an expected failure.
+**Test.** `test_failing_link_beside_interim_disks.py`. With only that commit reverted, its write times out.
+
+**Open.** A link that resets only transfers over 10 KiB passes the probe, and writes still wait (`known_issues/test_link_that_passes_probes.py`).
+Taking a fourth provisional node after any failed put would make the write unreadable if the original disks return, which is worse than the wait.

@@ -36,8 +36,18 @@ Five more seeds gave 0 in the first three rows, and 12 to 28 in the last.
 **A regression.** A model's writes got a lasting `ENOSPC` with 30% free while the cluster group had no quorum. Placements kept the limit of the last view,
 but the timeout judged it by the nodes' current use, found no limit, and so did not suspend it. It now also suspends an outdated one (`test_racks_without_cluster_group.py`).
 
-**Open.** In the last row, compaction finds its reserve in the smaller racks used up, and exceeds the limit. Making it wait was rejected on paper:
-data that once exceeded the racks leaves them without that reserve, and cleaning could then never free them.
+**Open.** In the last row, compaction finds its reserve in the smaller racks used up, and exceeds the limit. At those moments, 5 or more of the 12 nodes there had rejected a put
+within 250 ms, while about 3 had most of the free space. These changes were run on that load, with 2 to 4 seeds each:
+
+| Change | Most exposed chunks | Duration |
+|---|---|---|
+| None | 17, 25 | 44 s |
+| Half of the relocation budget | 7, 49 | 85 to 89 s |
+| A quarter of the output chunk's size | 53, 57 | 46 to 56 s |
+| Half of the budget, and half or a quarter of that size | 10 to 147 | 57 to 95 s |
+| The worker keeps the limit, so its job fails and is repeated after 2 s | 0 | 73 to 82 s |
+
+The last one is not safe: data that once exceeded the racks leaves them without the reserve, and cleaning could then never free them.
 
 **The report of "0 MiB writable" at 31% free.** These racks cannot use 31% of their disks, so the figure is true once the smaller ones are full. Writes then
 continued only by exposing chunks, and now wait.

@@ -1,11 +1,12 @@
 """Writes beside over 3 interim disks, if the link to another host resets every transfer."""
 
+from collections.abc import Callable
+
 import pytest
 
 from harness.client import Client
-from harness.cluster import MIB
+from harness.cluster import MIB, Cluster
 from harness.firewall import CAN_PARTITION, drop_matching_packets
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER, restart_on_blank_disks, try_write
 
 INTERIM_NAMES = [f"storage-{index}" for index in range(4)]
@@ -13,9 +14,8 @@ MAX_PACKET_SIZE = 1500
 WRITE_TIMEOUT_SECONDS = 15
 
 
-@pytest.mark.skipif(not CAN_PARTITION, reason="needs root")
-@expect_failure("a node whose puts fail counts as late while it answers probes")
-def test_writes_avoid_a_node_whose_puts_fail(start_cluster):
+def write_beside_interim_disks(start_cluster: Callable[..., Cluster], max_packet_size: int) -> str:
+    """Returns the outcome of a write while one link resets packets over `max_packet_size`."""
     cluster = start_cluster(**SMALL_CLUSTER | {"storage_nodes": 12})
     for name in INTERIM_NAMES:
         restart_on_blank_disks(cluster, name)
@@ -26,7 +26,12 @@ def test_writes_avoid_a_node_whose_puts_fail(start_cluster):
 
     with drop_matching_packets(
             f"ip saddr {nodes['gateway-0']['host']} ip daddr {nodes['storage-11']['host']} "
-            f"ip length > {MAX_PACKET_SIZE} ip protocol tcp", verdict="reject with tcp reset"):
-        outcome = try_write(client, WRITE_TIMEOUT_SECONDS, length=MIB)
+            f"ip length > {max_packet_size} ip protocol tcp", verdict="reject with tcp reset"):
+        return try_write(client, WRITE_TIMEOUT_SECONDS, length=MIB)
 
-    check_promise(outcome == "ok", f"with 11 reachable hosts, the write's outcome is {outcome}")
+
+@pytest.mark.skipif(not CAN_PARTITION, reason="needs root")
+def test_writes_avoid_a_node_whose_puts_fail(start_cluster):
+    outcome = write_beside_interim_disks(start_cluster, MAX_PACKET_SIZE)
+
+    assert outcome == "ok", f"with 11 reachable hosts, the write's outcome is {outcome}"

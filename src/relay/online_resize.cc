@@ -68,6 +68,7 @@ struct NodePair {
   const Json& raw_node;
   const Json& nbd_node;
   nbd::Uri uri;
+  std::string unsupported_driver;  // Of another node of the device. Empty if there is none.
 
   // Connects a node `new_name`, and puts it in the place of `old_name`. QEMU drains the guest's
   // requests for the switch, so the two connections never write at the same time.
@@ -99,6 +100,12 @@ struct NodePair {
     if (raw_node.at("ro")) {  // QEMU does not resize it.
       return GuestDisk{raw_node.at("node-name"), get_node_size(raw_node), get_node_size(raw_node)};
     }
+    if (!unsupported_driver.empty()) {
+      return make_error(ErrorCode::kUnsupported,
+                        "it has a '{}' node, and is unchanged. If that belongs to a block job, "
+                        "repeat the command after the job",
+                        unsupported_driver);
+    }
     if (is_slice(raw_node)) {
       return make_error(ErrorCode::kUnsupported,
                         "it is a slice of its volume, with an offset or a size, and is unchanged");
@@ -127,25 +134,30 @@ std::optional<NodePair> find_node_pair(const QemuMonitor& run_command, const Nod
   const auto get_node = [&](const Json& entry) -> const Json& {
     return nodes.at(entry.at("node-name"));
   };
+  const Json* raw_node = nullptr;
+  std::string unsupported_driver;
   const Json* entry = &device;
-  while (entry->contains("parent") && kFilterDrivers.contains(get_node(*entry).at("drv"))) {
-    entry = &entry->at("parent");
+  for (; entry->contains("parent"); entry = &entry->at("parent")) {
+    const std::string driver = get_node(*entry).at("drv");
+    if (raw_node == nullptr && driver == "raw") {
+      raw_node = &get_node(*entry);
+    } else if (raw_node != nullptr || !kFilterDrivers.contains(driver)) {
+      unsupported_driver = driver;
+    }
   }
-  if (!entry->contains("parent")) {
+  if (raw_node == nullptr) {
     return std::nullopt;
   }
-  const Json& upper = get_node(*entry);
-  const Json& lower = get_node(entry->at("parent"));
+  const Json& lower = get_node(*entry);
   // QEMU omits the slash before an empty export name.
   std::string uri_text = lower.at("file");
   boost::replace_first(uri_text, "://?", ":///?");
   const Result<nbd::Uri> uri = nbd::parse_uri(uri_text);
-  if (upper.at("drv") != "raw" || !uri ||
-      uri->address.host !=
-          Relay{std::filesystem::path(uri->address.host).stem()}.get_socket_path()) {
+  if (!uri || uri->address.host !=
+                  Relay{std::filesystem::path(uri->address.host).stem()}.get_socket_path()) {
     return std::nullopt;
   }
-  return NodePair{run_command, get_node(device), upper, lower, *uri};
+  return NodePair{run_command, get_node(device), *raw_node, lower, *uri, unsupported_driver};
 }
 
 }  // namespace

@@ -5,6 +5,7 @@ import pytest
 from harness.client import Client
 from harness.cluster import MIB
 from harness.qemu_process import format_direct_drive, run_qemu
+from harness.waiting import wait_until
 from test_migration_and_resize import resize_once_alone
 
 
@@ -91,3 +92,22 @@ def test_disk_below_filters_grows(cluster):
 
         assert get_disk_sizes(guest) == [32 * MIB, 16 * MIB]
         assert guest.run_io("write -P 7 24M 4k").startswith("wrote")
+
+
+def test_disk_with_a_backup_job_is_reported_and_grows_after_the_job(cluster):
+    with run_qemu(attach_two_disks(cluster)) as guest:
+        guest.run_command("blockdev-add",
+                          {"driver": "null-co", "node-name": "target", "size": 16 * MIB})
+        guest.run_command("blockdev-backup", {"job-id": "backup", "device": "disk0",
+                                              "target": "target", "sync": "none"})
+        for name in ("first", "second"):
+            cluster.run("volume", "resize", name, "--size", 32 * MIB)
+
+        result = cluster.run("guest", "resize", "--qmp", guest.qmp_path, expected_status=1)
+
+        assert "'disk0'" in result.stderr and "copy-before-write" in result.stderr
+        assert get_disk_sizes(guest) == [16 * MIB, 32 * MIB]
+        guest.run_command("job-cancel", {"id": "backup"})
+        wait_until(lambda: not guest.run_command("query-jobs"), "the job ends")
+        cluster.run("guest", "resize", "--qmp", guest.qmp_path)
+        assert get_disk_sizes(guest) == [32 * MIB, 32 * MIB]

@@ -73,6 +73,13 @@ Task<Result<ExportInfo>> Connector::query_export(Instant deadline) {
   co_return connection.client->get_info();
 }
 
+Task<Result<ExportInfo>> Connector::query_export_sequentially(Duration timeout) {
+  export_option_ = Option::kInfo;
+  CO_ASSIGN_OR_RETURN(const Connection connection,
+                      co_await race_addresses(list_addresses(), timeout, get_time() + timeout));
+  co_return connection.client->get_info();
+}
+
 Task<Result<Connector::Connection>> Connector::connect_to_other_gateway(
     const Connection& connection, size_t round) {
   const Route& route = connection.get_route().value();
@@ -136,7 +143,7 @@ Task<Result<Connector::Connection>> Connector::race_addresses(std::vector<std::s
     attempts.spawn(repeat_attempts(addresses[index], race));
     // If two addresses are silent, the shard is more likely to be the cause than their gateways.
     const Instant next_start_time =
-        get_time() + start_delay * static_cast<int>(index + 1 - failure_count);
+        std::min(deadline, get_time() + start_delay * static_cast<int>(index + 1 - failure_count));
     while (!race.result && race.failed_address_count == failure_count &&
            get_time() < next_start_time) {
       co_await race.changed.wait_until(next_start_time);

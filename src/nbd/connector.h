@@ -51,6 +51,10 @@ class Connector {
   // Like connect(), but no gateway enters the transmission phase. Call nothing else afterwards.
   Task<Result<ExportInfo>> query_export(Instant deadline);
 
+  // Like query_export(), but tries an address only after all earlier ones have failed. A gateway
+  // that is silent may be paused, and a query at another one would take its volume.
+  Task<Result<ExportInfo>> query_export_sequentially(Duration timeout);
+
   // Like connect() without a deadline, but prefers the gateways that `connection` does not use.
   // Each `round` starts at another one.
   Task<Result<Connection>> connect_to_other_gateway(const Connection& connection, size_t round);

@@ -717,7 +717,7 @@ Task<> RelayServer::store_until_successful() {
 Task<bool> is_target_revoked(Network& network, RelayTarget target) {
   nbd::Connector connector(network, target.uri, target.start_tls,
                            /*selects_allocation_context=*/false, target.gateways);
-  const auto info = co_await connector.query_export(get_time() + kRevocationQueryTimeout);
+  const auto info = co_await connector.query_export_sequentially(kRevocationQueryTimeout);
   co_return has_error(info, ErrorCode::kPermissionDenied);
 }
 

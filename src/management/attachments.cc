@@ -322,9 +322,11 @@ Task<Result<std::vector<Attachment>>> attach_targets(Context context, const Targ
         if (const std::string& group = gateways.endpoints.at(item.gateway()).failover_group;
             is_default_group(group) && context.cluster.get_format_version() >= kFormatVersion5) {
           item.set_default_group(group);
+          // A relay whose URI names another gateway does not depend on this one either.
           item.set_can_fail_over(
               options.has_relay &&
-              !list_failover_gateways(gateways, item.gateway(), existing[index]).empty());
+              (select_uri_gateway(gateways, item.gateway(), existing[index]) != item.gateway() ||
+               !list_failover_gateways(gateways, item.gateway(), existing[index]).empty()));
         }
         if (is_gateway_removed(gateways, existing[index])) {
           item.set_removed_gateway(existing[index].gateway);

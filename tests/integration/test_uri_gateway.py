@@ -7,7 +7,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from harness.client import BLOCK_SIZE, Client
-from harness.cluster import BINARY, MIB
+from harness.cluster import BINARY, MIB, Cluster
 from harness.gateway_group import NBD_PORT, find_holder
 from harness.relay import get_relay, write_in_new_process
 from harness.scenarios import SMALL_CLUSTER, can_read, reconfigure_nodes, try_write
@@ -28,6 +28,14 @@ def cluster(start_cluster, relay_directory):
 def add_relay(uri: str, *options: str) -> subprocess.CompletedProcess[str]:
     return subprocess.run([BINARY, "relay", "add", "--format=qemu", *options], input=uri, text=True,
                           capture_output=True, timeout=TIMEOUT_SECONDS)
+
+
+def enable_tls(cluster: Cluster, gateway: str) -> None:
+    reconfigure_nodes(cluster, gateway, nbd_tls="required")
+    probe = f"probe-{gateway}"
+    cluster.run("volume", "create", probe, "--size", MIB)
+    wait_until(lambda: cluster.attach(probe, "--force", "--gateway", gateway).startswith("nbds:"),
+               "the cluster knows the new setting")
 
 
 def write_as_new_domain(socket_path: str) -> str:
@@ -175,6 +183,22 @@ def test_guest_follows_the_change_to_tls_without_the_gateway_of_its_uri(cluster,
     reconfigure_nodes(cluster, "gateway-1", nbd_tls="required")
 
     check_guest_is_served_by(cluster, guest, "gateway-1")
+
+
+def test_guest_that_migrates_during_the_change_to_tls_follows_it(cluster, relay_directory):
+    source = start_guest(cluster, relay_directory)
+    enable_tls(cluster, "gateway-0")
+    check_guest_is_served_by(cluster, source, "gateway-1")
+    destination = Client(attach_through_relay(cluster, "vm"))
+    source.disconnect()
+    check_guest_is_served_by(cluster, destination, "gateway-1")
+    cluster.run("volume", "detach", "vm", "--client", 0)
+    # The revocation query of the source's relay would open the volume with TLS at gateway-0.
+    wait_until(lambda: len(cluster.run_json("relay", "list")) == 1, "the source's relay ends")
+
+    enable_tls(cluster, "gateway-1")
+
+    assert try_write(destination, READ_TIMEOUT_SECONDS) == "ok"
 
 
 def test_plaintext_uri_survives_a_restart_beside_a_gateway_with_tls(cluster, relay_directory):

@@ -1,0 +1,17 @@
+# A guest that migrated during the change to TLS hung
+
+**Found by** a model that tested [the change of `nbd_tls`](tls-on-last-gateway.md).
+
+**Symptom.** With two gateways, a guest migrated after its attachment's gateway had changed to TLS. Its writes waited without end once the other had changed too.
+
+**Cause.** The destination's URI names the plaintext holder, which has no plaintext peer. So its client lacked `can_fail_over`, and `is_tls_successor` refused that gateway after its change.
+
+**Fix.** A relay's client also has `can_fail_over` if its URI names another gateway than the attachment's.
+
+**Test.** `test_guest_that_migrates_during_the_change_to_tls_follows_it`.
+
+## Open: a snapshot's URI
+
+`attach_snapshots` passes no holder to `select_uri_gateway`, because `SnapshotInfo` has none. Its URI can thus name a gateway that cannot forward to the holder.
+No fix was attempted: naming the holder has its own bugs, because `node remove` and the routing assume that a URI names the attachment's gateway.
+`known_issues/test_snapshot_uri_after_tls_change.py` shows it.

@@ -5,9 +5,13 @@
 **Symptom.** A direct owner last wrote through a gateway of 0.4.0, and reconnected after that gateway's upgrade. After `finalize-upgrade`, a second
 host with its URI wrote at once, and the owner's connection was closed at its next write. With a write before the finalization, the second host waits.
 
-**Cause.** `OwnershipLock::store_upgraded_ownership` stores only the address of a connection that has written at this gateway. With an empty
+**Cause.** `OwnershipLock::store_upgraded_ownership` stored only the address of a connection that has written at this gateway. With an empty
 `owner_host`, any host counts as the owner's.
 
-**Fix.** Open, and not attempted.
+**Fix.** Without a writing connection, the gateway stores the address of the owner's open connections, if they all have the same one.
 
-**Test.** `known_issues/test_idle_owner_at_finalization.py`.
+**What remains.** An owner that has no connection at the finalization, or shares its URI with a connected host, gets its address only from its next write.
+Storing the address of the first later connection was considered and rejected: QEMU reconnects only at its next request, so that connection may be a migration's
+destination or a tool. The owner would then wait for it, and be fenced by its write. Release 0.4.0 has stored nothing that tells them apart.
+
+**Tests.** `test_other_host_waits_after_the_finalization`. `known_issues/test_idle_owner_at_finalization.py` shows what remains.

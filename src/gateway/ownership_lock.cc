@@ -32,6 +32,7 @@ Task<Status> OwnershipLock::add_connection(Connection& connection) {
   connection.serial = ++last_serial_;
   connection.id = (volume_.get_description().epoch() << 32) + connection.serial;
   connection.live_write_count = write_count_;
+  connection.has_unstored_host = !volume_.get_description().has_guest_registry();
   connections_.push_back(connection);
   if (connection.instance.client > last_connected_client_) {
     last_connected_client_ = connection.instance.client;
@@ -72,13 +73,17 @@ void OwnershipLock::record_disconnect(Connection& connection) {
   }
 }
 
-void OwnershipLock::record_hangup(Connection& connection) {
+void OwnershipLock::record_closed_writer(Connection& connection) {
   remove_connection(connection);
+  if (can_release(connection) && connection.has_requested_write) {
+    closed_writers_.insert(connection.instance);
+  }
+}
+
+void OwnershipLock::record_hangup(Connection& connection) {
+  record_closed_writer(connection);
   if (!can_release(connection)) {
     return;
-  }
-  if (connection.has_requested_write) {
-    closed_writers_.insert(connection.instance);
   }
   // Each handshake refreshes the description, so a later client has never connected.
   const auto& clients = volume_.get_description().clients();
@@ -161,7 +166,14 @@ bool OwnershipLock::is_uncontended_writer(const Connection& connection) const {
     return connection.has_written;
   }
   return connection.serial == writer_serial_ && is_idle() && !volume_.must_store_ownership() &&
-         volume_.get_ownership().is_uncontended_owner(connection.instance);
+         volume_.get_ownership().is_uncontended_owner(connection.instance) &&
+         !must_store_host(connection);
+}
+
+// A handover to the owner's client clears its host, and the next write decides the new one.
+bool OwnershipLock::must_store_host(const Connection& connection) const {
+  return !connection.host.empty() && volume_.get_ownership().owner_host.empty() &&
+         volume_.get_description().has_guest_registry();
 }
 
 Task<Status> OwnershipLock::acquire_ownership(ConnectionPointer connection, bool has_data,
@@ -208,7 +220,17 @@ Task<Status> OwnershipLock::wait_for_ownership(ConnectionPointer connection, boo
       co_return Status();
     }
   }
-  co_return std::unexpected(*connection->write_error);
+  co_return get_write_error(*connection);
+}
+
+// A reconnection would make a fenced guest's write a retry, whose refusal a relay reports as EIO.
+// From format version 5, such a fence is permanent, so a stale copy of it is valid.
+std::unexpected<Error> OwnershipLock::get_write_error(const Connection& connection) const {
+  if (volume_.get_description().has_guest_registry() && !connection.instance.is_direct() &&
+      volume_.get_ownership().fenced.contains(connection.instance)) {
+    return make_refusal(connection.instance);
+  }
+  return std::unexpected(connection.write_error.value());
 }
 
 std::optional<Verdict> OwnershipLock::record_write(Ownership& ownership, Connection& connection,
@@ -235,8 +257,7 @@ std::optional<Verdict> OwnershipLock::record_write(Ownership& ownership, Connect
       next.record_write(writer, may_rival_be_running(ownership, writer), has_data);
   if (verdict == Verdict::kAccepted) {
     next.is_owner_inherited = is_inherited_guest(connection);
-    connection.has_unstored_host = !volume_.get_description().has_guest_registry();
-    next.owner_host = connection.has_unstored_host ? "" : connection.host;
+    next.owner_host = volume_.get_description().has_guest_registry() ? connection.host : "";
   }
   if (connection.live_write_count == write_count_) {
     replace_older_connections(connection);
@@ -317,7 +338,7 @@ void OwnershipLock::end_instance_writes(ClientInstance instance, std::string_vie
 
 Status OwnershipLock::admit_write(Connection& connection) {
   if (connection.write_error) {
-    return std::unexpected(*connection.write_error);
+    return get_write_error(connection);
   }
   if (is_exclusive() && (connection.serial != writer_serial_ ||
                          volume_.get_ownership().owner != connection.instance)) {
@@ -355,11 +376,27 @@ void OwnershipLock::store_upgraded_ownership() {
       std::ranges::any_of(connections_, std::bind_front(&OwnershipLock::must_register, this))) {
     start_transition([this](Ownership& state) { register_guests(state); });
   }
-  const auto writer = std::ranges::find(connections_, writer_serial_, &Connection::serial);
-  if (volume_.get_description().has_guest_registry() && writer != connections_.end() &&
-      std::exchange(writer->has_unstored_host, false) && !writer->host.empty()) {
-    start_transition([instance = writer->instance, host = writer->host](Ownership& state) {
-      if (state.owner == instance && state.owner_host.empty()) {
+  if (volume_.get_description().has_guest_registry()) {
+    store_owner_host();
+  }
+}
+
+// The owner's host is that of its writing connection. An owner that has not written since it
+// reconnected has none, and its host is known only if all of its connections share one.
+void OwnershipLock::store_owner_host() {
+  const std::optional<ClientInstance> owner = volume_.get_ownership().owner;
+  const bool has_writer =
+      std::ranges::find(connections_, writer_serial_, &Connection::serial) != connections_.end();
+  std::set<std::string> hosts;
+  for (Connection& connection : connections_) {
+    if (std::exchange(connection.has_unstored_host, false) && connection.instance == owner &&
+        !connection.write_error && (!has_writer || connection.serial == writer_serial_)) {
+      hosts.insert(connection.host);
+    }
+  }
+  if (hosts.size() == 1 && !hosts.begin()->empty()) {
+    start_transition([owner, host = *hosts.begin()](Ownership& state) {
+      if (state.owner == owner && state.owner_host.empty() && !state.is_owner_designated) {
         state.owner_host = host;
       }
     });

@@ -34,7 +34,7 @@ class OwnershipLock {
     ClientInstance instance;
     Peer peer = Peer::kDirect;
     std::string host;                  // Of a direct client, unless a proxy may have hidden it.
-    bool has_unstored_host = false;    // It has acquired the lock before format version 5.
+    bool has_unstored_host = false;    // It was opened before format version 5.
     bool has_met_other_owner = false;  // Another instance was the owner when it was opened.
     bool follows_hangup = false;       // The owner was disconnected when it was opened.
     // The volume's write count when its write began to wait for another host of its client.
@@ -62,6 +62,8 @@ class OwnershipLock {
   void record_disconnect(Connection& connection);
   void record_hangup(Connection& connection);
   void remove_connection(Connection& connection);
+  // Like record_hangup(), but an owner does not become disconnected.
+  void record_closed_writer(Connection& connection);
 
   // Fails with kFenced if that instance is fenced.
   Task<Status> identify_connection(Connection& connection, uint64_t instance_id);
@@ -119,7 +121,10 @@ class OwnershipLock {
   // Returns nothing, and changes nothing, if only a liveness check is missing for kAccepted.
   std::optional<Ownership::Verdict> record_write(Ownership& ownership, Connection& connection,
                                                  bool has_data);
+  std::unexpected<Error> get_write_error(const Connection& connection) const;
   bool may_rival_be_running(const Ownership& ownership, ClientInstance writer) const;
+  void store_owner_host();
+  bool must_store_host(const Connection& connection) const;
   bool is_of_other_host(const Connection& connection) const;
   Ownership::Verdict wait_for_other_host(Connection& connection);
   bool must_register(const Connection& connection) const;

@@ -112,11 +112,15 @@ void VolumeDevice::record_disconnect() {
   publish_writer_presence();
 }
 
-void VolumeDevice::record_hangup() {
+void VolumeDevice::record_hangup(bool is_graceful) {
   if (can_report_hangup_) {
     open_volume_->lock.record_hangup(*connection_);
-    publish_writer_presence();
+  } else if (is_direct_ && is_graceful &&
+             open_volume_->volume.get_description().has_guest_registry()) {
+    // See nbd::relay_streams(). A forwarder of release 0.4.0 also closes gracefully when it exits.
+    open_volume_->lock.record_closed_writer(*connection_);
   }
+  publish_writer_presence();
 }
 
 Task<Status> VolumeDevice::identify_instance(uint64_t instance_id) {

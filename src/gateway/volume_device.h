@@ -49,7 +49,7 @@ class VolumeDevice final : public nbd::BlockDevice {
   std::optional<nbd::Route> get_route() const override;
   Task<Status> begin_transmission(const nbd::Handshake& handshake) override;
   void record_disconnect() override;
-  void record_hangup() override;
+  void record_hangup(bool is_graceful) override;
   Task<> wait_for_release() override { return open_volume_->lock.wait_until_idle(); }
   Task<Status> identify_instance(uint64_t instance_id) override;
   Task<Status> register_instance() override {

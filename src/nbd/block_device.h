@@ -110,8 +110,9 @@ class BlockDevice {
   // Resumes once the effect of record_disconnect() is durable.
   virtual Task<> wait_for_release() { co_return; }
 
-  // Called when the peer has closed the connection without DISC.
-  virtual void record_hangup() {}
+  // Called when the peer has closed the connection without DISC. `is_graceful`: its end of output
+  // has been observed before any reset.
+  virtual void record_hangup(bool /*is_graceful*/) {}
 
   // Polled while the server does not read the connection, so that a close can be behind unread
   // data. If it returns true, the server sends a byte, which a closed socket answers with a reset.

@@ -65,7 +65,9 @@ Task<> copy_stream(Stream& source, Stream& destination) {
 
 Task<> copy_requests(Stream& client, Stream& server) {
   co_await copy_stream(client, server);
-  co_await server.end_output();
+  if (client.get_peer_state() != Stream::PeerState::kClosed) {  // Else wait_for_close() ends.
+    co_await server.end_output();
+  }
 }
 
 Task<> wait_for_close(Stream& client) {
@@ -98,6 +100,9 @@ Task<Result<std::unique_ptr<Stream>>> replay_handshake(Network& network, Address
 }
 
 Task<> relay_streams(Stream& client, Stream& server) {
+  // The reset makes the server drop its unstarted requests. The exit of this process also sends
+  // one, so an end of output is always the client's.
+  server.enable_abortive_close();
   TaskScope requests;
   requests.spawn(copy_requests(client, server));
   TaskScope replies;
@@ -108,7 +113,6 @@ Task<> relay_streams(Stream& client, Stream& server) {
   }
   replies.cancel_all();
   requests.cancel_all();
-  server.enable_abortive_close();  // The reset makes the server drop its unstarted requests.
   co_await client.close_gracefully(kCloseTimeout);
 }
 

@@ -15,7 +15,8 @@ Task<Result<std::unique_ptr<Stream>>> replay_handshake(Network& network, Address
                                                        Handshake handshake, TlsStarter start_tls);
 
 // Copies bytes in both directions until `server` ends. The end of `client` is passed on to it, so a
-// client that shuts down its output after DISC still gets the outstanding replies.
+// client that shuts down its output after DISC still gets the outstanding replies. Every other end
+// resets `server`.
 Task<> relay_streams(Stream& client, Stream& server);
 
 }  // namespace caldera::nbd

@@ -361,7 +361,8 @@ void Transmission::report_close() {
   if (is_disconnecting_) {
     device_.record_disconnect();
   } else if (stream_.is_closed_by_peer()) {
-    device_.record_hangup();
+    device_.record_hangup(has_peer_ended_output_ ||
+                          stream_.get_peer_state() == Stream::PeerState::kOutputEnded);
   }
 }
 
@@ -537,6 +538,7 @@ Task<> Transmission::check_for_hangup() {
     const bool must_probe = is_parsing_request_ && !is_disconnecting_ && !is_receiving_payload_ &&
                             streamed_read_ == nullptr && device_.begin_probe();
     const Stream::PeerState state = stream_.get_peer_state();
+    has_peer_ended_output_ |= state == Stream::PeerState::kOutputEnded;
     if (state == Stream::PeerState::kClosed) {
       end_connection(make_error(ErrorCode::kUnavailable, "the peer closed the connection"));
     } else if (must_probe ||

@@ -85,6 +85,7 @@ class Transmission {
   bool is_throttled_ = false;
   bool is_disconnecting_ = false;
   bool is_close_reported_ = false;
+  bool has_peer_ended_output_ = false;  // As of a hangup check, whose probe causes a reset.
   std::vector<WaitingModification> waiting_modifications_;
   uint64_t waiting_modification_bytes_ = 0;
   IntrusiveList<Request> waiting_reads_;  // Only the first may have started.

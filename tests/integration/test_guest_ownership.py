@@ -402,3 +402,19 @@ def test_relay_is_not_removed_before_its_release_is_confirmed(cluster):
     cluster.start_nodes("gateway-0")
     cluster.run("node", "wait", "gateway-0")
     Client(uri).write(0, b"next")
+
+
+def test_former_owner_gets_eperm_after_a_handover_to_a_waiting_guest(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    cluster.run("volume", "create", "vm", "--size", MIB)
+    with (run_guest(attach_for_qemu(cluster)) as owner,
+          run_guest(attach_for_qemu(cluster)) as waiter):
+        assert "wrote" in write_pattern(owner, 1)
+        begin_write(waiter, 2)
+        wait_until(lambda: has_waiter(cluster), "the second guest waits")
+
+        cluster.run("volume", "handover", "vm", "--client", 1)
+
+        assert "wrote" in read_output(waiter)
+        assert "not permitted" in write_pattern(owner, 3)
+        assert "fail" not in run_io(waiter, "read -P 2 0 4k")

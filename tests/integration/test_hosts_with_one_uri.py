@@ -77,6 +77,17 @@ def test_other_host_writes_after_a_disconnect_or_a_handover(cluster, uri, is_han
     destination.write(0, b"again")
 
 
+def test_other_host_waits_for_an_owner_that_has_written_since_its_handover(cluster, uri):
+    owner = HostClient(uri, OWNER_HOST)
+    owner.write(0, b"owner")
+    cluster.run("volume", "handover", "vm", "--client", 0)
+    owner.write(0, b"again")
+
+    begin_waiting_write(cluster, HostClient(uri, OTHER_HOST))
+
+    owner.write(0, b"third")
+
+
 def test_uri_of_a_crashed_owner_writes_on_another_host(cluster, uri):
     HostClient(uri, OWNER_HOST).write(0, b"owner")
     wait_until(lambda: cluster.get_clients("vm")[0]["is_disconnected"], "the close is detected")

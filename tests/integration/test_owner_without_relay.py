@@ -23,13 +23,17 @@ def add_relay(uri: str) -> str:
 
 
 @pytest.mark.previous_release
-def test_other_host_waits_after_the_finalization(scratch_directory):
+@pytest.mark.parametrize("is_idle", [False, True])
+def test_other_host_waits_after_the_finalization(scratch_directory, is_idle):
     with run_release("0.4.0", scratch_directory, **SMALL_CLUSTER) as old_cluster:
         uri = old_cluster.create_attached_volume("vm", MIB)
         cluster = Cluster(old_cluster.directory)
+        if is_idle:
+            HostClient(uri, OWNER_HOST).write(0, b"owner")
         upgrade_cluster(cluster, ["metadata", "storage", "worker", "gateway"])
         owner = HostClient(uri, OWNER_HOST)
-        owner.write(0, b"owner")
+        if not is_idle:
+            owner.write(0, b"owner")
         upgrade_cluster(cluster, ["finalize"])
 
         assert try_write(HostClient(uri, OTHER_HOST), DELIVERY_SECONDS) == "timeout"

@@ -1,4 +1,4 @@
-"""A direct owner that sends no write between its gateway's upgrade and the finalization."""
+"""A direct owner that reconnects only after the finalization, and sends no write."""
 
 import pytest
 
@@ -11,15 +11,14 @@ from test_relay_upgrade import upgrade_cluster
 
 
 @pytest.mark.previous_release
-@expect_failure("a gateway learns the owner's address only from a write")
+@expect_failure("release 0.4.0 has not stored the owner's address", is_strict=True)
 def test_other_host_waits_for_an_idle_owner(scratch_directory):
     with run_release("0.4.0", scratch_directory, **SMALL_CLUSTER) as old_cluster:
         uri = old_cluster.create_attached_volume("vm", MIB)
         cluster = Cluster(old_cluster.directory)
         HostClient(uri, OWNER_HOST).write(0, b"owner")
-        upgrade_cluster(cluster, ["metadata", "storage", "worker", "gateway"])
+        upgrade_cluster(cluster, ["metadata", "storage", "worker", "gateway", "finalize"])
         owner = HostClient(uri, OWNER_HOST)
-        upgrade_cluster(cluster, ["finalize"])
         assert owner.read(0, 5) == b"owner"
 
         outcome = try_write(HostClient(uri, OTHER_HOST), DELIVERY_SECONDS)

@@ -1,16 +1,17 @@
 """A relay's guest waits for an instance whose close the holder has not recorded."""
 
+import json
+
 import pytest
 
 from harness.client import Client
 from harness.cluster import MIB, Cluster
 from harness.known_issue import check_promise, expect_failure
-from harness.relay import (QemuIo, attach_for_qemu, begin_write, has_output, read_output, run_guest,
-                           write_pattern)
+from harness.relay import (QemuIo, attach_for_qemu, begin_write, get_relay, has_output,
+                           pause_process, read_output, run_guest, write_pattern)
 from harness.releases import run_release
 from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import wait_until
-from test_default_failover import check_guest_is_served_by, start_guest
 from test_owner_without_relay import add_relay
 from test_relay_upgrade import upgrade_cluster
 
@@ -28,15 +29,23 @@ def check_write_needs_no_handover(cluster: Cluster, guest: QemuIo, client: int) 
 
 
 @pytest.mark.previous_release
-@expect_failure("instance 0 remains the owner, and is not listed as disconnected")
-def test_guest_restarts_after_the_upgrade_of_its_relay(scratch_directory):
+@expect_failure("instance 0 remains the owner, and is not listed as disconnected", is_strict=True)
+def test_guest_restarts_after_the_upgrade_of_its_relay(scratch_directory, relay_directory):
     with run_release("0.3.0", scratch_directory, **SMALL_CLUSTER) as old_cluster:
         old_cluster.run("volume", "create", "vm", "--size", MIB)
         cluster, options = Cluster(old_cluster.directory), attach_for_qemu(old_cluster)
+        writers_path = relay_directory / f"{get_relay(old_cluster)['name']}.writers"
         with run_guest(options) as guest:
             upgrade_cluster(cluster)
             assert "wrote" in write_pattern(guest, 1)
             cluster.kill_nodes("gateway-0")
+            # If the old relay saw the close before the exit, it would keep the guest's record, and
+            # the new relay would release the lock.
+            with pause_process(get_relay(old_cluster)["pid"]):
+                guest.kill()
+                guest.wait()
+        wait_until(lambda: not json.loads(writers_path.read_text())["open_guests"],
+                   "the old relay removes the guest's record")
         cluster.start_nodes("gateway-0")
 
         cluster.run("relay", "restart")
@@ -59,19 +68,3 @@ def test_handover_precedes_the_guest_with_the_uri_of_a_dead_owner(start_cluster)
 
     with run_guest(add_relay(uri)) as guest:
         check_write_needs_no_handover(cluster, guest, client=0)
-
-
-@expect_failure("the close of a forwarded waiter leaves the lock contested", is_strict=True)
-def test_guest_migrates_after_a_forwarded_waiter_has_closed(start_cluster, relay_directory):
-    cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
-    source = start_guest(cluster, relay_directory)
-    cluster.run("volume", "move", "vm", "--gateway", "gateway-1")
-    check_guest_is_served_by(cluster, source, "gateway-1")
-    waiter = Client(cluster.attach("vm"))
-    waiter.begin_write(0, b"waiter")
-    wait_until(lambda: cluster.get_clients("vm")[1]["is_waiting"], "the direct client waits")
-    del waiter
-
-    with run_guest(attach_for_qemu(cluster)) as destination:
-        source.disconnect()
-        check_write_needs_no_handover(cluster, destination, client=2)

@@ -11,7 +11,7 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 | Seen once in a simulation: after 6 of 12 disks were replaced in turn, a draining node crashed and the originals returned, a block did not answer. | |
 | A proxy before a gateway outside a group hides a dead client. A relay on a full copy-on-write file system cannot store a guest's URI. | [bugs/delayed-first-write.md](bugs/delayed-first-write.md) |
 | A shared write that is resent after the cluster group, but before its shard, has activated format version 3 may apply twice. | [bugs/shared-write-applied-twice.md](bugs/shared-write-applied-twice.md) |
-| A handover to a direct owner's own client clears `owner_host`, and its open connection may never store it again. A second host with the URI could then write. | `Ownership::hand_over` |
+| A relay of 0.3.0 can keep the record of a killed guest. After `relay restart`, the new relay releases instance 0, which by then may be another host's guest with the same URI. | [bugs/unrecorded-close.md](bugs/unrecorded-close.md) |
 | A shard activates a format from an unconfirmed view when it creates a volume. | `Shard::create_volumes` |
 | A displaced client returns after an undetected rollback of the metadata. | [writer-identity.md](writer-identity.md) |
 | Damage to a log's last batch passes for a torn write. No background check finds a wrong cell with a valid checksum. | [bad-sectors.md](bad-sectors.md) |
@@ -24,11 +24,8 @@ Suspicions that models had while they tested or fixed the system. None has a tes
   A simulation with 1,152 storage nodes, 60 shards and 8 workers closed no session when two leaders and a rack lost power, nor with the workers' packets delayed by 1.2 and 2 s.
   Two real workers without jobs kept their sessions through over 30 elections beside [7,200 stub nodes](bugs/busy-leader-counts-as-slow.md). The remaining suspects are overloaded
   machines of the workers, and the [unused sessions](cluster-failover.md#204-sessions-of-workers-were-closed-after-add-shards) that a repeated `OpenSession` leaves.
-- A forced attach between the two requests of `volume unmap`, or of the OpenStack driver's detach, can make it revoke the new attachment's client of the same number.
 - A repeated `os-terminate_connection` looks like `os-force_detach`, and may revoke the client of an instance on that host. If a host's two attachments are deleted concurrently, neither may revoke its clients.
 - A forwarder resets its connection to the holder once the client has closed, so a paused holder may lose the `DISC` that releases the lock.
-- `attach_snapshots` passes no holder to `select_uri_gateway`, so after a change of `nbd_tls` a snapshot's new URI may name a gateway that cannot forward it.
-- Seen in 66 of 82 handovers to a waiting guest: the former owner's next write got `EIO` instead of `EPERM`. Probably `end_instance_writes` closed its connection, which made it a retry.
 - While only some gateways require TLS, an outage of a shard fails every address of a relay once, so the relay may move the volume to the group with TLS.
 - `node remove` accepts the gateway of relayed clients if any other one runs, which a relay that has been stopped since that one's start does not know.
 - A revoked guest process whose connection the relay has ended may get a failing disk instead of a refusal when it opens the same export again.

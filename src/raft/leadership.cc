@@ -25,7 +25,7 @@ Instant get_next_multiple(Instant time, Duration interval) {
 }  // namespace
 
 Leadership::Leadership(ReplicaState& state, const Election& election, Election::Outcome outcome,
-                       Instant now)
+                       Duration vote_duration, Instant now)
     : state_(state),
       first_index_(state.log.get_last_index() + 1),
       is_self_trusted_(!state.is_recovering || outcome != Election::Outcome::kWon),
@@ -35,6 +35,10 @@ Leadership::Leadership(ReplicaState& state, const Election& election, Election::
       activity_time_(now) {
   CALDERA_ASSERT(state_.log.get_last_term() < state_.hard_state.term() && !state_.is_disk_damaged &&
                  state_.conflict.empty());
+  // A vote takes at least one disk write. A response may also wait for the write in progress.
+  if (vote_duration >= state_.options.election_timeout / 2) {
+    slow_disk_extension_ = std::min(2 * vote_duration, state_.options.vacancy_timeout);
+  }
   if (outcome == Election::Outcome::kWon) {
     predecessor_term_ = state_.log.get_last_term();
   }
@@ -193,6 +197,9 @@ void Leadership::update_quorum_state(Instant now) {
       const Duration latency = std::min(now - *stall_start_, get_eager_timeout());
       if (has_new_commit) {
         mean_commit_latency_ += (latency - mean_commit_latency_) / kLatencySmoothingFactor;
+        if (now - *stall_start_ < state_.options.heartbeat_interval) {
+          slow_disk_extension_ = {};
+        }
       }
       stall_start_.reset();
     }

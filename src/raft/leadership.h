@@ -13,7 +13,9 @@ namespace caldera::raft {
 class Leadership {
  public:
   // Appends the first entry of the term. `state` must outlive this object.
-  Leadership(ReplicaState& state, const Election& election, Election::Outcome outcome, Instant now);
+  // `vote_duration` is the time from the start of the term until the deciding vote.
+  Leadership(ReplicaState& state, const Election& election, Election::Outcome outcome,
+             Duration vote_duration, Instant now);
 
   // Until an entry of this term is committed, the commit index and the configuration may be stale.
   uint64_t get_first_index() const { return first_index_; }
@@ -85,7 +87,8 @@ class Leadership {
   Duration get_eager_timeout() const;
   Instant get_send_time(const FollowerProgress& follower) const;
   Instant get_quorum_deadline() const {
-    return quorum_time_ + 2 * state_.options.election_timeout + state_.get_idle_extension();
+    return quorum_time_ + 2 * state_.options.election_timeout + state_.get_idle_extension() +
+           slow_disk_extension_;
   }
 
   // Returns the highest `field` that a quorum has reached.
@@ -127,6 +130,9 @@ class Leadership {
   // Since when entries or a read round have been waiting without progress.
   std::optional<Instant> stall_start_;
   Duration mean_commit_latency_{};  // An exponential moving average of those waits.
+  // A follower answers only after its pending writes. After a slow election, the leader waits this
+  // much longer for a quorum, until a commit is fast.
+  Duration slow_disk_extension_{};
   std::optional<Transfer> transfer_;
 };
 

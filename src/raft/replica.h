@@ -166,6 +166,7 @@ class Replica {
   bool is_inactive_ = false;
   ElectionTimer election_timer_;
   uint64_t empty_term_count_ = 0;  // The terms that have started since the last entry.
+  Instant vote_start_time_;        // Of the last round in Phase::kVote.
   std::optional<Election> election_;
   std::optional<Leadership> leadership_;
 

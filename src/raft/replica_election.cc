@@ -71,6 +71,7 @@ void Replica::start_round(Phase phase, Instant now, uint64_t term_increment) {
   phase_ = phase;
   if (phase == Phase::kVote) {
     set_term(state_.hard_state.term() + term_increment);
+    vote_start_time_ = now;
   } else {
     election_timer_.wait_for_pre_votes(now);
   }
@@ -170,7 +171,7 @@ void Replica::handle_vote_response(const Message& message, Instant now) {
                 1 + (is_recovery ? random_.draw_below(kMaxRecoveryTermIncrement) : 0));
     return;
   }
-  leadership_.emplace(state_, *election_, outcome, now);
+  leadership_.emplace(state_, *election_, outcome, now - vote_start_time_, now);
   leader_address_ = state_.address;
   phase_ = Phase::kNone;
   election_.reset();

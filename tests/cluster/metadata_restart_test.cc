@@ -51,16 +51,12 @@ TEST_F(MetadataRestartTest, ARecoveryElectionWaitsForOneSlowDisk) {
   expect_write(5min);
 }
 
-// A known issue: see journal/bugs/restart-on-slow-disks.md.
 TEST_F(MetadataRestartTest, WritesContinueAfterARestartOnSlowDisks) {
   for (simulation::Node* node : cluster->get_nodes(NodeRole::kMetadata)) {
     node->disk->set_latency(2s, 2s);
   }
   restart_nodes(NodeRole::kMetadata);
-  const Reply& reply = start_request(*client, nbd::Command::kWrite, 0, kBlockSize, 'b');
-  run_for(2min);
-  const bool is_written = reply && *reply;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_written), "is_written");
+  expect_write(2min);
 }
 
 // A known issue: a recovery election needs the answer of every member that is not vacated.

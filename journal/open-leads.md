@@ -16,7 +16,7 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 | A displaced client returns after an undetected rollback of the metadata. | [writer-identity.md](writer-identity.md) |
 | Damage to a log's last batch passes for a torn write. No background check finds a wrong cell with a valid checksum. | [bad-sectors.md](bad-sectors.md) |
 | Nodes are selected by name, and a timed-out change of a node or a setting can apply late. An idempotency key older than the last 16,384 counts as new. | `management/` |
-| Seen once: with all storage nodes down, the plan of `force-quorum --backup` omitted a running later shard, and the recovery then stayed unfinished. That shard's data was not read afterwards. | `find_forgotten_shards` takes silent witnesses for the absence of a shard. |
+| A recovery asks the storage nodes of its backup whether a later shard exists. If the cluster has grown severalfold since, none of them may be among that shard's witnesses. | [bugs/forgotten-shards.md](bugs/forgotten-shards.md) |
 
 ## Availability
 
@@ -70,7 +70,7 @@ Suspicions that models had while they tested or fixed the system. None has a tes
   failed at `finalize-upgrade` once left its snapshot.
 - A flattening still copies again if its merge with the oldest run is what fails.
 - During `finalize-upgrade`, overlapping requests with one idempotency key once got a 500 that asked for format version 3.
-- A restore at new addresses once listed two shards that had never existed as lost. Its replacement nodes ignore hosts and racks.
+- The replacement nodes of a restore at new addresses ignore hosts and racks.
 - `volume usage` took 23 s on a volume of 1 PiB, without a deadline.
 - A repeated `metadata drain --wait` or `rebalance --replicas --wait` may exit with 0 after its new node has died: `run_change()` cannot
   tell that node from a dead member that a recovery has left.

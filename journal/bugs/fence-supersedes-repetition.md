@@ -14,7 +14,8 @@ generation. The shard then has a leader, and needs no limit. The fence is unchan
 
 **Cost.** Such a repetition takes 5 s longer. After a longer election it still fails safely, and must be repeated.
 
-**Open.** With a delay of up to 2.2 s before the first command, 2 of 77 simulated schedules still fail with "has continued without generation 2". In the one traced failure
-of this kind, the group was the cluster group, which `has_starting_shard` excludes. No fix was tried.
+**Second cause.** With varied delays before the first command, 11 of 150 simulated schedules still failed. The condition excluded the cluster group, and needed an answer of the
+recovered cluster group, while the blank one could still answer in its place. The plan is now made again if any group's position limit precedes the
+generation in its layout or in the term of one of its replicas. Then none of 400 schedules failed.
 
-**Tests.** `TheFenceOfAFailedRecoveryDoesNotSupersedeItsRepetition`.
+**Tests.** `TheFenceOfAFailedRecoveryDoesNotSupersedeItsRepetition` and `RepeatedRecoveryTest`.

@@ -10,3 +10,21 @@ group, it now also asks the witnesses of each next identifier, and starts every 
 generation. This costs one more round of queries, and the command names those shards as lost.
 
 The tests are in `tests/integration/test_recovery_of_changed_layouts.py`.
+
+## Silent witnesses
+
+A model saw it once on real processes, and another reproduced it in the simulator. With all storage nodes down, the plan of `force-quorum --backup` omitted a later shard.
+That happened if its nodes were down, or had joined after the backup and had sent no heartbeat to the blank nodes yet.
+
+**Cause.** `find_forgotten_shards` took no position for no shard, also if no witness had answered.
+
+**Fix.** The absence of a shard needs 4 answers, as many as a confirmation needs from fixed witnesses. Otherwise the command is refused. If the storage nodes may have new addresses,
+that refusal could be permanent, because they can register only after the recovery. The plan is then made again after 5 s, for late heartbeats, and warns. That is the case if most storage nodes
+ask to join the blank cluster, or if a cluster group without a leader continues from a replica.
+
+**Tests.** `ARecoveryOmitsNoShardThatTheBackupLacks` and `RunningStorageNodesAtUnknownAddressesDoNotPreventAPlan`.
+
+## Shards that never existed
+
+Blank nodes may form more shards than the lost cluster had. A restore adopts their layouts, and reported that all volumes of those shards were lost.
+If 8 witnesses know no such shard, the plan now says that it starts empty. The test is `ARestoreReportsNoLossOfShardsThatOnlyTheBlankClusterHas`.

@@ -137,6 +137,7 @@ class ClusterSurveyor {
       const auto history = co_await load_history_status(context_, view_.layouts(0));
       has_other_cluster |= history && history->state() == proto::HistoryStatus::STATE_CURRENT &&
                            history->foreign_nodes().empty();
+      survey_.refused_node_count = history ? history->foreign_nodes().size() : 0;
     }
     if (backup_ != nullptr && has_other_cluster) {
       co_return make_foreign_backup_error(survey_.cluster_uuid);

@@ -14,6 +14,7 @@ struct ClusterSurvey {
   bool has_unidentified_replica = false;  // Of the cluster group, with entries but no applied UUID.
   std::map<uint32_t, proto::GroupLayout> layouts;  // By group.
   HashMap<NodeId, StorageNode> storage_nodes;
+  size_t refused_node_count = 0;  // The storage nodes that a cluster on blank disks refuses.
   uint32_t last_generation = 0;  // The highest one that any node has reserved, started or recorded.
   // It omits damaged disks, and the replicas of a cluster that has formed on blank disks.
   ReplicaSurvey replicas;

@@ -124,6 +124,101 @@ TEST_F(RecoverySurveyTest, TheFenceOfAFailedRecoveryDoesNotSupersedeItsRepetitio
   EXPECT_EQ(read_block(open_volume("remote"), 1), make_block('b'));
 }
 
+// The parameter delays the first command, in milliseconds. With some delays, the repetition is
+// planned before the cluster group or shard 1 has stored the failed generation on its witnesses.
+class RepeatedRecoveryTest : public RecoverySurveyTest, public testing::WithParamInterface<int> {};
+
+TEST_P(RepeatedRecoveryTest, IsNotSupersededByTheFailedOne) {
+  erase_first_nodes_and_roll_back_remote_shard();
+  run_for(GetParam() * 1ms);
+  ASSERT_FALSE(try_recover_from_backup());
+
+  const RecoveryPlan plan = execute(plan_forced_quorum, &backup);
+  run_for(5s);  // The operator reads the plan.
+  const Status status = run(execute_recovery(cluster->make_context(), plan));
+  ASSERT_TRUE(status) << status.error().message;
+  EXPECT_EQ(read_block(open_volume("remote"), 1), make_block('b'));
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, RepeatedRecoveryTest, testing::Range(23, 50 * 23, 23));
+
+// The parameter lists the nodes of the later shard that are down during the first command.
+class SilentWitnessesTest : public AbandonedReplicaTest {};
+
+TEST_P(SilentWitnessesTest, ARecoveryOmitsNoShardThatTheBackupLacks) {
+  start_small_cluster();
+  back_up();
+  proto::SetGroupLayoutsRequest request;
+  proto::GroupLayout& layout = *request.add_groups();
+  layout.set_id(2);
+  layout.set_layout_version(1);
+  for (const size_t index : kShardNodes) {  // The backup lacks their new addresses.
+    const Address address = get_process(NodeRole::kMetadata, index).get_address(7001);
+    reconfigure_node(index, address, {get_address(0), get_address(1), get_address(2)});
+    layout.add_replica_addresses(format_address(address));
+  }
+  run_for(5s);
+  ASSERT_TRUE(run(cluster->make_context().cluster.get_cluster_group().call(
+      methods::kSetGroupLayouts, request)));
+  execute(wait_until_groups_converged);
+  create_volume("remote");
+  ASSERT_TRUE(write_block(open_volume("remote"), 0, 'r'));
+  for (simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
+    node->process.crash();
+  }
+  apply_to_nodes(GetParam(), &Process::crash);
+  // The blank nodes have no heartbeat of the shard's nodes yet.
+  cluster->get_simulator().get_links().partition({"metadata-0", "metadata-1", "metadata-2"},
+                                                 {"metadata-3", "metadata-4", "metadata-5"});
+  erase_disks(kFirstNodes);
+
+  const Result<RecoveryPlan> plan = run(plan_forced_quorum(cluster->make_context(), &backup));
+  ASSERT_FALSE(plan) << "group_count=" << plan->request.groups_size();
+  EXPECT_THAT(plan.error().message, HasSubstr("start the storage nodes"));
+
+  cluster->get_simulator().get_links().heal();
+  restart_nodes(NodeRole::kStorage);
+  apply_to_nodes(GetParam(), &Process::restart);
+  ASSERT_TRUE(try_recover_from_backup());
+  EXPECT_EQ(read_block(open_volume("remote"), 0), make_block('r'));
+}
+
+INSTANTIATE_TEST_SUITE_P(DeadNodes, SilentWitnessesTest,
+                         testing::Values(std::vector<size_t>{}, std::vector<size_t>{3, 4, 5}));
+
+TEST_F(RecoverySurveyTest, RunningStorageNodesAtUnknownAddressesDoNotPreventAPlan) {
+  start_small_cluster();
+  back_up();
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+  erase_disks(kFirstNodes);
+  // Their addresses in the backup do not answer, as after a change of the network.
+  for (const simulation::Node* node : cluster->get_nodes(NodeRole::kStorage)) {
+    cluster->get_simulator().get_links().partition({cluster->get_client().get_name()},
+                                                   {node->get_name()});
+  }
+  run_for(10s);
+
+  EXPECT_THAT(execute(plan_forced_quorum, &backup).consequences,
+              Contains(HasSubstr("to exclude a shard 2")));
+}
+
+TEST_F(RecoverySurveyTest, ARestoreReportsNoLossOfShardsThatOnlyTheBlankClusterHas) {
+  start_small_cluster();
+  ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));
+  back_up();
+  erase_disks({0, 1, 2, 3, 4, 5, 6});
+  for (const size_t index : kFirstNodes) {  // They form 4 shards.
+    reconfigure_node(index, get_address(index), {get_address(0), get_address(1), get_address(2)});
+  }
+  run_for(10s);
+
+  const RecoveryPlan plan = execute(plan_metadata_restore, &backup);
+  ASSERT_EQ(plan.groups.size(), 5);
+  EXPECT_THAT(plan.consequences, Not(Contains(HasSubstr("VOLUMES ARE LOST"))));
+  execute(execute_recovery, plan);
+  EXPECT_EQ(read_block(open_volume(), 0), make_block('a'));
+}
+
 TEST_F(RecoverySurveyTest, ARepeatedRecoveryIgnoresTheShardOfTheBlankCluster) {
   start_small_cluster();
   ASSERT_TRUE(write_block(connect(volume_uri), 0, 'a'));

@@ -25,6 +25,9 @@ using raft::proto::ReplicaReport;
 constexpr Duration kMaxQueryTimeout = 10s;
 constexpr Duration kRegistrationDelay = 5s;
 
+// A leader lists at most this many refused storage nodes.
+constexpr size_t kMaxNodeSampleSize = 1024;
+
 std::string format_group(uint32_t id) {
   return id == 0 ? "The cluster group" : fmt::format("Shard {}", id);
 }
@@ -168,6 +171,7 @@ class RecoveryPlanner {
     }
     if (!plan_.groups.empty()) {
       CO_RETURN_IF_ERROR(check_metadata_releases(survey_));
+      CO_RETURN_IF_ERROR(check_shard_count());
       describe_common_consequences();
     }
     assert_plan_invariants();
@@ -176,18 +180,23 @@ class RecoveryPlanner {
 
   bool has_unidentified_replica() const { return has_unidentified_replica_; }
 
-  // Whether an unfinished recovery has recorded a shard's generation that may be about to reach its
-  // witnesses. Its positions would exceed the `position_limit` in `plan`.
-  bool has_starting_shard(const RecoveryPlan& plan) const {
-    const auto history = histories_.find(0);
-    return history != histories_.end() &&
-           history->second.phase() == proto::RECOVERY_PHASE_RECONCILING &&
-           std::ranges::any_of(plan.groups, [this](const RecoveredGroup& group) {
-             const uint32_t generation =
-                 raft::get_generation(layouts_.at(group.id.value).layout_version());
-             return group.id != ShardId() && generation != 0 && group.position_limit &&
-                    *group.position_limit <= raft::get_first_index(generation);
-           });
+  // Whether a shard that the plan lacks may exist.
+  bool has_unknown_shard_count() const { return has_unknown_shard_count_; }
+
+  // Whether an unfinished recovery has started a generation that may be about to reach the group's
+  // witnesses. Its positions would exceed the `position_limit` in `plan`. Only the source's term
+  // shows that generation until its leader answers.
+  bool has_starting_group(const RecoveryPlan& plan) const {
+    return std::ranges::any_of(plan.groups, [this](const RecoveredGroup& group) {
+      uint32_t generation = raft::get_generation(layouts_.at(group.id.value).layout_version());
+      for (const std::string& address : std::views::keys(survey_.hosts)) {
+        if (const ReplicaReport* const replica = survey_.find_replica(address, group.id.value)) {
+          generation = std::max(generation, raft::get_generation(replica->hard_state().term()));
+        }
+      }
+      return generation != 0 && group.position_limit &&
+             *group.position_limit <= raft::get_first_index(generation);
+    });
   }
 
  private:
@@ -226,6 +235,7 @@ class RecoveryPlanner {
     is_uuid_confirmed_ = survey.is_uuid_confirmed;
     has_view_ = survey.has_view;
     has_unidentified_replica_ = survey.has_unidentified_replica;
+    refused_node_count_ = survey.refused_node_count;
     storage_nodes_ = std::move(survey.storage_nodes);
     layouts_ = std::move(survey.layouts);
     last_generation_ = survey.last_generation;
@@ -285,12 +295,37 @@ class RecoveryPlanner {
       for (const NodeId node : select_witnesses(ShardId(group_count_), storage_nodes_)) {
         queries.push_back(query_witness(group_count_, node));
       }
+      const size_t witness_count = queries.size();
       CO_RETURN_IF_ERROR(co_await run_all(std::move(queries)));
       if (witnessed_positions_[group_count_] == 0) {
+        has_unknown_shard_count_ =
+            witness_reply_counts_[group_count_] < std::min(witness_count, kMinInformedWitnessCount);
         break;
       }
     }
     co_return Status();
+  }
+
+  // The storage nodes may be silent because their addresses have changed. If they cannot register
+  // before a recovery, a refusal would be permanent.
+  Status check_shard_count() {
+    if (!has_unknown_shard_count_) {
+      return {};
+    }
+    const bool needs_leader = !has_view_ && plan_.groups.front().source == RecoverySource::kReplica;
+    if (!needs_leader &&
+        2 * refused_node_count_ <= std::min(storage_nodes_.size(), kMaxNodeSampleSize)) {
+      return make_error(ErrorCode::kConflict,
+                        "only {} witnesses answer whether a shard {} was added later, and {} are "
+                        "required: start the storage nodes, and repeat this command",
+                        witness_reply_counts_[group_count_], group_count_,
+                        kMinInformedWitnessCount);
+    }
+    plan_.consequences.push_back(
+        fmt::format("Too few storage nodes answer to exclude a shard {}. If it exists, start them "
+                    "and its nodes first, or ALL ITS VOLUMES ARE LOST.",
+                    group_count_));
+    return {};
   }
 
   Task<Status> query_leader(uint32_t id) {
@@ -324,6 +359,7 @@ class RecoveryPlanner {
     if (const auto state =
             response ? WitnessState::parse(*response) : std::unexpected(response.error())) {
       own_witnesses_.insert(node);
+      ++witness_reply_counts_[id];
       witnessed_positions_[id] = std::max(witnessed_positions_[id], state->get_last_position());
       observe_index(state->position);
     } else if (has_error(response, ErrorCode::kPermissionDenied)) {
@@ -548,8 +584,21 @@ class RecoveryPlanner {
            own_witnesses_.size() >= get_witness_quorum_size(kWitnessCount);
   }
 
+  bool is_unknown_to_witnesses(uint32_t id) const {
+    const auto reply_count = witness_reply_counts_.find(id);
+    return reply_count != witness_reply_counts_.end() &&
+           reply_count->second >= get_witness_quorum_size(kWitnessCount) &&
+           witnessed_positions_.at(id) == 0;
+  }
+
   std::string describe_loss(const RecoveredGroup& group, std::vector<std::string> members) const {
     const uint32_t id = group.id.value;
+    // A cluster on blank disks may have formed more shards than the lost one had.
+    if (group.source == RecoverySource::kNone && !newest_replicas_.contains(0) &&
+        is_unknown_to_witnesses(id)) {
+      return fmt::format("{} starts empty. Neither the backup nor a witness knows such a shard.",
+                         format_group(id));
+    }
     if (group.source == RecoverySource::kNone && !is_located(id) && !has_view_) {
       return fmt::format(
           "{} has no backup, and no node says where it is. Unless you add one of its nodes to "
@@ -605,6 +654,8 @@ class RecoveryPlanner {
   bool is_uuid_confirmed_ = false;
   bool has_view_ = false;
   bool has_unidentified_replica_ = false;
+  bool has_unknown_shard_count_ = false;
+  size_t refused_node_count_ = 0;
   std::set<NodeId> own_witnesses_;
   std::set<NodeId> foreign_witnesses_;  // Their disks belong to another cluster.
   HashMap<NodeId, StorageNode> storage_nodes_;
@@ -614,20 +665,21 @@ class RecoveryPlanner {
   // By group.
   std::map<uint32_t, proto::GroupLayout> layouts_;
   std::map<uint32_t, uint64_t> witnessed_positions_;  // The highest ones.
+  std::map<uint32_t, size_t> witness_reply_counts_;
   std::map<uint32_t, const ReplicaReport*> newest_replicas_;
   std::map<uint32_t, ReplicaSurvey> returned_replicas_;
   std::map<uint32_t, proto::HistoryStatus> histories_;  // Of the groups that have a leader.
 };
 
 // A cluster group on blank disks may be forming, and still lack its identity or a shard's nodes.
-// The shards of a recovery that has just failed may still be electing their leaders.
+// The groups of a recovery that has just failed may still be electing their leaders.
 Task<Result<RecoveryPlan>> plan_recovery(Context context, const MetadataBackup* backup,
                                          bool is_restore) {
   RecoveryPlanner planner(context, backup, is_restore);
   CO_ASSIGN_OR_RETURN(RecoveryPlan plan, co_await planner.make_plan());
   if (std::ranges::count(plan.groups, RecoverySource::kNone, &RecoveredGroup::source) == 0 &&
       (backup == nullptr || !planner.has_unidentified_replica()) &&
-      !planner.has_starting_shard(plan)) {
+      !planner.has_unknown_shard_count() && !planner.has_starting_group(plan)) {
     co_return plan;
   }
   co_await sleep_for(kRegistrationDelay);

@@ -24,6 +24,8 @@ generation waited for that timer. A new generation now ends the backoff.
 
 **Rejected.** Without the voter's proof, an old leader's dropped proposal would outrank its successor's log after an ordinary election.
 
-**Limit.** A fork that release 0.4.0 has elected lists no voters, and is still preferred.
+**Forks of 0.4.0.** That release lists no voters, so its forks were still preferred. Only a recovery election skips many terms, by a random number of up to 65,536. An election without
+a list that skips over 64 now counts as a fork, which misses 1 in 1,000. If it was no fork, a forced quorum applies a proposal whose outcome was unknown, and loses nothing that a running
+replica has served. The test removes the lists from the reports of this release. It was not tried with a real 0.4.0.
 
-**Tests.** `SurvivesAForcedQuorumIfOneCurrentDiskReturns`, `SurvivesThreeCurrentDisksBesideABlankOne` and `AForcedQuorumDoesNotWaitForTheBackoffOfFailedElections`.
+**Tests.** `SurvivesAForcedQuorumIfOneCurrentDiskReturns`, `SurvivesThreeCurrentDisksBesideABlankOne`, `ARecoveryPrefersTheLastWriteToAForkWithoutAVoterList` and `AForcedQuorumDoesNotWaitForTheBackoffOfFailedElections`.

@@ -43,6 +43,15 @@ uint64_t find_term(const ReplicaReport& replica, uint64_t index) {
   return next == starts.begin() ? 0 : std::prev(next)->term();
 }
 
+// Release 0.4.0 lists no voters. Only a recovery election skips many terms, by a random number.
+bool has_unlisted_recovery_election(const ReplicaReport& leader, const DivergentEntry& entry) {
+  constexpr uint64_t kMaxOrdinaryTermIncrement = 64;
+  return std::ranges::any_of(leader.term_starts(), [&](const auto& start) {
+    return start.index() == entry.index && start.election().voter_ids().empty() &&
+           start.term() > entry.term + kMaxOrdinaryTermIncrement;
+  });
+}
+
 }  // namespace
 
 bool holds_entry(const ReplicaReport& replica, uint64_t index, uint64_t term) {
@@ -141,7 +150,8 @@ bool has_elected_divergent_term(const ReplicaReport& replica, const ReplicaRepor
 bool proves_fork_on_old_disks(const ReplicaReport& holder, const ReplicaReport& fork) {
   const std::optional<DivergentEntry> entry = find_divergent_entry(holder, fork);
   return entry && fork.has_max_confirmed_index() && fork.max_confirmed_index() < entry->index &&
-         entry->index <= holder.max_confirmed_index() && has_elected_divergent_term(holder, fork);
+         entry->index <= holder.max_confirmed_index() &&
+         (has_elected_divergent_term(holder, fork) || has_unlisted_recovery_election(fork, *entry));
 }
 
 bool supersedes_unconfirmed_fork(const ReplicaReport& other, const ReplicaReport& replica,

@@ -49,7 +49,7 @@ bool has_elected_divergent_term(const proto::ReplicaReport& replica,
                                 const proto::ReplicaReport& leader);
 
 // Whether `fork` has served nothing since old disks elected it, and lacks a command of `holder`
-// that may have been acknowledged.
+// that may have been acknowledged. A recovery election without a voter list counts as such.
 bool proves_fork_on_old_disks(const proto::ReplicaReport& holder, const proto::ReplicaReport& fork);
 
 // Whether `other` contradicts only entries of `replica` that were never acknowledged, and Raft

@@ -148,6 +148,23 @@ TEST_P(LastWriteTest, SurvivesAForcedQuorumIfOneCurrentDiskReturns) {
   expect_block_after_forced_quorum('c');
 }
 
+// A leader of release 0.4.0 does not list the voters of its recovery election.
+TEST_F(ReturnedDisksTest, ARecoveryPrefersTheLastWriteToAForkWithoutAVoterList) {
+  mount_disks(fork_without_last_write(20ms), 1);
+  run_for(40s);
+  management::ReplicaSurvey survey = run(management::survey_replicas(cluster->make_context()));
+  for (auto& host : std::views::values(survey.hosts)) {
+    for (raft::proto::ReplicaReport& replica : *host.value().mutable_replicas()) {
+      std::ranges::for_each(*replica.mutable_term_starts(),
+                            &raft::proto::LogPrefix::TermStart::clear_election);
+    }
+  }
+
+  const Address current_disk_address = get_process(NodeRole::kMetadata, 0).get_address();
+  EXPECT_EQ(survey.find_newest_replicas().at(1),
+            survey.find_replica(format_address(current_disk_address), 1));
+}
+
 // The fork needs the current disks, which ignore it, and are too few to replace it.
 TEST_P(LastWriteTest, SurvivesThreeCurrentDisksBesideABlankOne) {
   Images images = fork_without_last_write(GetParam() * 1ms);

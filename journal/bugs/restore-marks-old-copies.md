@@ -30,4 +30,5 @@ The fix assumes that the nodes report their losses during the suspension. Two ca
 The first guess was the second cause alone. With only that fix, `RestartDirectlyAfterTheResumptionMakesNoDiskAnOldCopy` still counted 10 disks.
 `ResumptionWaitsUntilTheNodesHaveListedTheirReferences` shows the second.
 
-**What remains.** A node that is down throughout the suspension counts as exchanged if it lacks such a fragment. Its disk cannot be told from an old copy.
+**What remains.** A node that is down throughout the suspension counts as exchanged if it lacks such a fragment. Its disk cannot be told from an old copy
+without a stored record of the generation in which it last compared itself with each shard. No fix was tried. `NodesThatAreDownThroughoutTheSuspensionAreNoOldCopies` is the expected failure.

@@ -1,4 +1,6 @@
 // Which backups a recovery accepts, and what a restored state may delete.
+#include <gtest/gtest-spi.h>
+
 #include "cluster/grown_cluster_fixture.h"
 #include "management/membership.h"
 #include "protocol/shard_methods.h"
@@ -140,6 +142,25 @@ TEST_F(RestoredLossTest, ResumptionWaitsUntilTheNodesHaveListedTheirReferences) 
 
   run_for(2min);
   EXPECT_EQ(count_substitutes(), 0);
+}
+
+// A known issue: see journal/bugs/restore-marks-old-copies.md.
+TEST_F(RestoredLossTest, NodesThatAreDownThroughoutTheSuspensionAreNoOldCopies) {
+  // Of these 4 nodes, at least one has held a fragment of the segment.
+  const std::vector<size_t> indexes{0, 1, 2, 3};
+  for (const size_t index : indexes) {
+    get_process(NodeRole::kStorage, index).crash();
+  }
+  restore_onto_blank_disks();
+  run_for(10s);
+  execute(resume_reclamation);
+  for (const size_t index : indexes) {
+    get_process(NodeRole::kStorage, index).restart();
+  }
+  run_for(10s);
+
+  const size_t substitute_count = count_substitutes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(substitute_count, 0), "substitute_count");
 }
 
 TEST_F(RestoredLossTest, OldCopyIsRecognizedAfterTheRestore) {

@@ -90,7 +90,6 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - `volume usage NAME` fails for a clone whose parent a recovery has lost. A restore fails at once if no gateway runs at its start.
 - Seen once: `volume export` to `rclone serve s3` 1.73 repeated its first `POST` until the timeout, and reported a server failure with status 200.
 - Seen once: a creation and a restore timed out while a shard was down, because that shard was the one for new volumes. A restore cannot select another.
-- A `cluster restart` that spans `finalize-upgrade` releases permit 0, which also ends the permits that others have taken since for those nodes.
 - A daemon that the command of `cluster restart` starts may inherit its lock, so that `--from` cannot continue the permit of a killed run.
 - `DELETE /v1/NODES/maintenance` answers 204 while another token's permit keeps the nodes in maintenance, as after a token's replacement.
 - If a bucket's versioning is enabled on Ceph 16 while two writers of one volume run, both have already tested `If-None-Match`, and one may overwrite the other's manifest.

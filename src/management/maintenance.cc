@@ -427,7 +427,11 @@ Task<Status> release_stop_permit(Context context, StopAssessment assessment,
   CO_ASSIGN_OR_RETURN(const proto::Membership membership, co_await load_membership(context));
   const std::vector<NodeInfo> nodes = make_node_list(membership, {});
   proto::SetMaintenanceRequest request;
-  request.set_permit_id(assessment.permit_id);
+  // The upgrade may have been finalized since. An end with the ID 0 would then remove all permits,
+  // and one with the ID of an operator who holds none removes permit 0.
+  const bool has_permit_ids = membership.format_version() >= kFormatVersion5;
+  request.set_permit_id(assessment.permit_id == 0 && has_permit_ids ? kOperatorPermitFlag
+                                                                    : assessment.permit_id);
   request.set_ends_other_permits(ends_other_permits);
   CO_RETURN_IF_ERROR(co_await set_maintenance(context, nodes, membership.format_version(),
                                               selection, 0s, request));

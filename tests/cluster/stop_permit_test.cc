@@ -2,6 +2,7 @@
 
 #include "cluster/fault_fixture.h"
 #include "management/maintenance.h"
+#include "management/upgrade.h"
 
 namespace caldera {
 namespace {
@@ -68,6 +69,24 @@ TEST_F(StopPermitTest, PermitSurvivesARestartOfAllReplicasAndEndsOrExpires) {
   ASSERT_TRUE(run(reserve_stop({"metadata-2"}, 30s)).value().is_safe());
   EXPECT_FALSE(is_safe_to_stop({"metadata-0"}));
   run_for(31s);
+  EXPECT_TRUE(is_safe_to_stop({"metadata-0"}));
+}
+
+TEST_F(StopPermitTest, ReleaseOfAPermitFromBeforeTheFinalizationKeepsLaterPermits) {
+  start_with_data({.metadata = {.initial_shard_count = 1,
+                                .cluster = {.initial_format_version = kFormatVersion4}}});
+  run_for(10s);
+  const auto permit = run(management::acquire_stop_permit(
+      cluster->make_context(), {.names = {"metadata-1"}}, 5min, /*permit_id=*/1));
+  ASSERT_THAT(permit.value().reserved_names, ElementsAre("metadata-1"));
+  ASSERT_TRUE(run(management::finalize_upgrade(cluster->make_context())));
+  const management::NodeSelection selection{.names = {"metadata-1"}, .permit_holder = "operator"};
+  ASSERT_TRUE(run(management::start_maintenance(cluster->make_context(), selection, 5min)));
+
+  ASSERT_TRUE(run(management::release_stop_permit(cluster->make_context(), *permit,
+                                                  /*ends_other_permits=*/false)));
+  EXPECT_FALSE(is_safe_to_stop({"metadata-0"}));
+  ASSERT_TRUE(run(management::end_maintenance(cluster->make_context(), selection)));
   EXPECT_TRUE(is_safe_to_stop({"metadata-0"}));
 }
 

@@ -23,6 +23,9 @@ constexpr Duration kRetryDelay = 1s;
 // An unreachable node exceeds both. The view reports a stopped node as down sooner.
 constexpr Duration kMinOutageDuration = 10s;
 constexpr size_t kMinFailureCount = 2;
+constexpr Duration kRestartCheckInterval = 250ms;
+// Below the idle timeout of an RPC connection.
+constexpr Duration kMinConnectionLifetime = 25s;
 
 }  // namespace
 
@@ -98,6 +101,10 @@ Task<> StorageLinkMonitor::probe_nodes_in_turn() {
     if (!untested_nodes_) {
       first_round_count = std::min(nodes.size(), std::max(host_count, kMinFirstRoundNodeCount));
       untested_nodes_.emplace(nodes.begin(), nodes.begin() + first_round_count);
+      for (const NodeId node : nodes) {
+        answer_times_.emplace(node, Instant::min());
+      }
+      tasks_.spawn(defer_tests_of_started_nodes());
     }
     for (size_t index = 0; index < nodes.size(); ++index) {
       // A new node would otherwise wait for the rest of this round, and then for its turn.
@@ -112,6 +119,27 @@ Task<> StorageLinkMonitor::probe_nodes_in_turn() {
       }
       if (index >= first_round_count) {
         start_deferred_probes(interval / kFirstRoundProbeInterval);
+      }
+    }
+  }
+}
+
+// A node may start behind another firewall or route. If it restarts before the view reports it as
+// down, the only evidence is the closed connection of its last ping.
+Task<> StorageLinkMonitor::defer_tests_of_started_nodes() {
+  while (true) {
+    co_await cluster_.wait_for_view(get_time() + kRestartCheckInterval);
+    const Instant min_answer_time = get_time() - kMinConnectionLifetime;
+    for (const auto& [id, node] : cluster_.get_storage_nodes()) {
+      const auto [answer, is_new] = answer_times_.emplace(id, Instant::min());
+      const bool is_disconnected =
+          answer->second > min_answer_time &&
+          !cluster_.get_rpc().get_server_identity(node.address, rpc::Lane::kControl);
+      const auto probe = probed_nodes_.find(id);
+      const bool is_unreachable = probe != probed_nodes_.end() && probe->second;
+      if ((is_new || is_disconnected || !node.info.is_up()) && !is_unreachable &&
+          node.info.state() != proto::NODE_STATE_RETIRED) {
+        deferred_nodes_.insert(id);
       }
     }
   }
@@ -180,6 +208,7 @@ Task<> StorageLinkMonitor::probe_until_answered(NodeId node) {
     const Status reply = co_await ping_storage_node(
         cluster_, cluster_.find_storage_node(node)->address, kProbeTimeout);
     if (reply) {
+      answer_times_[node] = get_time();
       record_result();
       break;
     }

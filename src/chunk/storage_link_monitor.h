@@ -31,11 +31,12 @@ class StorageLinkMonitor {
 
   // Returns the unreachable nodes, and kCompleteLinkReportMarker once the first round has a result
   // for each of its nodes. That round has one node of each host, and at least 256 nodes if they
-  // exist. Those of them that were down, and still have no result, follow the marker.
+  // exist. The nodes without a result since they were down, restarted or joined follow the marker.
   std::vector<NodeId> list_unreachable_nodes() const;
 
  private:
   Task<> probe_nodes_in_turn();
+  Task<> defer_tests_of_started_nodes();
   void start_probe(NodeId node);
   void start_deferred_probes(size_t max_count);
   void defer_test(NodeId node);
@@ -47,7 +48,8 @@ class StorageLinkMonitor {
   const FailureDetector& detector_;
   std::map<NodeId, bool> probed_nodes_;             // True once the node counts as unreachable.
   std::optional<std::set<NodeId>> untested_nodes_;  // Of the first round, once it has started.
-  std::set<NodeId> deferred_nodes_;                 // Left the first round without a result.
+  std::set<NodeId> deferred_nodes_;                 // Those that follow the marker.
+  HashMap<NodeId, Instant> answer_times_;           // Of all known nodes. Instant::min() if none.
   TaskScope tasks_;
 };
 

@@ -564,6 +564,10 @@ Task<Result<proto::Membership>> ClusterService::get_membership(
   const ClusterState& state = context_.get_state();
   add_group_layouts(state, membership);
   add_metadata_maintenance(state.nodes, membership);
+  // The commands of release 0.4.0 would report these links as cut.
+  if (state.format_version >= kFormatVersion5) {
+    monitor->add_untested_links(membership);
+  }
   membership.set_format_version(state.format_version);
   co_return membership;
 }

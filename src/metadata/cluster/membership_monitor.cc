@@ -14,6 +14,8 @@ namespace {
 // value itself for `user_available_bytes`, which matters most near 0.
 constexpr uint64_t kUsedBytesResolution = 256;
 constexpr uint64_t kAvailableBytesResolution = 32;
+// Exceeds a gateway's view refresh interval plus its heartbeat interval, without their jitter.
+constexpr Duration kLinkReportDelay = 2500ms;
 
 uint64_t get_distance(uint64_t left, uint64_t right) {
   return std::max(left, right) - std::min(left, right);
@@ -162,6 +164,7 @@ void MembershipMonitor::record_registration(const proto::StorageHeartbeatRequest
     node.liveness.record_outage(options_);
   }
   node.incarnation = request.incarnation();
+  node.link_report_time = kLinkReportDelay + 2 * get_retry_jitter();
   node.old_copy_time = options_.provisional_period;
   if (is_provisional) {
     node.replacement_time = options_.provisional_period;
@@ -297,6 +300,7 @@ void MembershipMonitor::advance_time() {
     advance_liveness(node.liveness);
     node.replacement_time -= std::min(node.replacement_time, options_.liveness_interval);
     node.old_copy_time -= std::min(node.old_copy_time, options_.liveness_interval);
+    node.link_report_time -= std::min(node.link_report_time, options_.liveness_interval);
   }
   if (are_domains_outdated_) {
     update_failure_domains();
@@ -439,6 +443,21 @@ void MembershipMonitor::fill_view(const proto::GetClusterViewRequest& request,
 bool MembershipMonitor::is_synchronized_in(const proto::ViewVersion& known_version) const {
   return known_version.term() == term_ &&
          known_version.change_count() >= synchronized_change_count_;
+}
+
+void MembershipMonitor::add_untested_links(proto::Membership& membership) const {
+  // One node suffices to make the guards wait.
+  const auto started_node = std::ranges::find_if(membership.storage_nodes(), [&](const auto& node) {
+    return node.info().is_up() && nodes_.at(NodeId(node.info().id())).link_report_time > 0s;
+  });
+  if (started_node == membership.storage_nodes().end()) {
+    return;
+  }
+  for (proto::Membership::Service& service : *membership.mutable_services()) {
+    if (std::ranges::count(service.unreachable_nodes(), kCompleteLinkReportMarker) != 0) {
+      service.add_unreachable_nodes(started_node->info().id());
+    }
+  }
 }
 
 proto::Membership MembershipMonitor::make_membership(

@@ -68,6 +68,10 @@ class MembershipMonitor {
 
   proto::Membership make_membership(const proto::GetMembershipRequest& request = {}) const;
 
+  // Reports the link to a storage node that has just registered as untested by each gateway, whose
+  // own report may be older than that start. `membership` is a result of make_membership().
+  void add_untested_links(proto::Membership& membership) const;
+
  private:
   struct MonitoredNode {
     Liveness liveness{true};
@@ -83,6 +87,7 @@ class MembershipMonitor {
     int64_t substitution_time = 0;        // See proto::StorageNodeInfo.
     Duration substitution_age{};          // Unaffected by steps of the wall clock.
     std::optional<uint64_t> incarnation;  // If it has registered in this term.
+    Duration link_report_time{};          // Until the gateways' reports reflect that registration.
     bool is_reconciled = false;
     uint64_t heartbeat_count = 0;
     std::vector<uint64_t> machine_keys;

@@ -338,25 +338,31 @@ Task<Result<WrittenChunk>> ChunkWriter::replace_fragments(Session& session, Chun
   }
   const FragmentMask targets =
       select_fragments([&](uint32_t index) { return !fragments[index].empty(); });
-  FragmentMask omitted = 0;
-  bool has_working_node = false;
-  for (FragmentMask unplaced = targets; const uint32_t index : list_fragments(targets)) {
-    unplaced &= ~to_fragment_mask(index);
-    const NodeId preferred = destination != NodeId() ? destination : chunk.placement[index];
-    const Result<NodeId> node = nodes_.accepts_writes(preferred)
-                                    ? Result<NodeId>(preferred)
-                                    : upload.choose_replacement(index, unplaced);
-    // A node that counts as down must not fail the fragments that have a working one.
-    if (node && (!has_working_node || nodes_.accepts_writes(*node))) {
-      has_working_node |= nodes_.accepts_writes(*node);
-      upload.redirect_fragment(index, *node);
-      continue;
+  FragmentMask placed = 0;
+  // Fails if no target gets a node.
+  const auto place_targets = [&](bool allows_suspects) -> Status {
+    Error error(ErrorCode::kUnavailable, "no node accepts writes");
+    for (FragmentMask unplaced = targets; const uint32_t index : list_fragments(targets)) {
+      unplaced &= ~to_fragment_mask(index);
+      const NodeId preferred = destination != NodeId() ? destination : chunk.placement[index];
+      const Result<NodeId> node = nodes_.accepts_writes(preferred)
+                                      ? Result<NodeId>(preferred)
+                                      : upload.choose_replacement(index, unplaced);
+      if (!node) {
+        error = node.error();
+      } else if (allows_suspects || nodes_.accepts_writes(*node)) {
+        upload.redirect_fragment(index, *node);
+        placed |= to_fragment_mask(index);
+      }
     }
+    return placed != 0 ? Status() : std::unexpected(std::move(error));
+  };
+  // A node that counts as down must not fail the fragments that have a working one.
+  if (!place_targets(/*allows_suspects=*/false)) {
+    CO_RETURN_IF_ERROR(place_targets(/*allows_suspects=*/true));
+  }
+  for (const uint32_t index : list_fragments(targets & ~placed)) {
     upload.omit_fragment(index);
-    omitted |= to_fragment_mask(index);
-    if (omitted == targets) {
-      co_return std::unexpected(node.error());
-    }
   }
   CO_RETURN_IF_ERROR(co_await upload.store_fragments());
   co_await upload.store_source_fragments(chunk);

@@ -182,6 +182,28 @@ TEST(ChunkRepairTest, MoveKeepsTheRackLimitIfItsDestinationIsLateOrFails) {
   }
 }
 
+TEST(ChunkRepairTest, SpareNodeThatIsDownFailsNoFragmentThatHasAWorkingNode) {
+  for (const auto& [down_index, damaged_index] : {std::pair(2U, 5U), {5U, 2U}}) {
+    SCOPED_TRACE(down_index);
+    ObjectIoFixture fixture(20, {.node_count = kFragmentCount + 1});
+    Chunk chunk = fixture.write_chunk().value().chunk;
+    for (FakeStorageNode& node : fixture.nodes) {
+      if (node.id == chunk.placement[down_index] || !std::ranges::count(chunk.placement, node.id)) {
+        node.process.crash();
+        fixture.get_node_info(node.id).set_is_up(false);
+      }
+    }
+    fixture.refresh_view();
+    chunk.missing_fragments = to_fragment_mask(damaged_index);
+
+    const auto repaired = fixture.run(
+        rebuild_fragments(fixture.io, fixture.session, chunk,
+                          to_fragment_mask(down_index) | to_fragment_mask(damaged_index)));
+    ASSERT_TRUE(repaired) << repaired.error().message;
+    EXPECT_EQ(repaired->rebuilt_fragments, to_fragment_mask(damaged_index));
+  }
+}
+
 TEST(ChunkRepairTest, RebuildsElevenDamagedFragmentsOnElevenHosts) {
   ObjectIoFixture fixture(4 * kDataFragmentCount, {.node_count = kFragmentCount});
   Chunk chunk = fixture.write_chunk().value().chunk;

@@ -158,6 +158,18 @@ TEST(NodeSelectorTest, NodeThatIsDownDoesNotHideAFullCluster) {
   EXPECT_TRUE(choose_placement(cluster));
 }
 
+TEST(NodeSelectorTest, FullNodeThatIsDownDoesNotMakeTheClusterFull) {
+  FakeCluster cluster({.node_count = kFragmentCount});
+  proto::NodeSpace space = cluster.nodes[0].get_space();
+  space.set_used_bytes(space.capacity_bytes() - kMiB);
+  space.set_user_available_bytes(0);
+  cluster.client.execute([&] { cluster.io.nodes.record_write(cluster.nodes[0].id, space); });
+  ASSERT_TRUE(has_error(choose_placement(cluster), ErrorCode::kNoSpace));
+  cluster.get_node_info(cluster.nodes[0].id).set_is_up(false);
+  cluster.refresh_view();
+  EXPECT_TRUE(choose_placement(cluster));
+}
+
 TEST(NodeSelectorTest, PlacementsAndReplacementsStayInOneCopyset) {
   FakeCluster cluster({.node_count = 200, .rack_count = 20});
   std::vector<CopysetMember> members(200);

@@ -36,7 +36,6 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - A shard leader with a frozen view may keep refusing commits on a disk that has returned. A slow storage node in a metadata outage of
   over 20 s ends the leases of the waiting commits.
 - A blank replica that restarts during its catch-up may discard its log once more.
-- A down node whose last report said that it is full may turn the wait for an eleventh host into `ENOSPC`.
 - A read may get a false `EIO` if two flattenings end during it (`prepare_retry`).
 - The confirmations of reads load a shard with up to one request in flight for each gateway thread. That was not measured at scale.
 - The groups of a recovery decide independently, so a shard can take a generation that the cluster group gives up. An unreachable
@@ -44,7 +43,6 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - With fewer than 8 other hosts, a stripe takes a fourth node in maintenance.
 - An interrupted `node remove --force` can leave nodes retired.
 - Without a spare host, a disk that fails only reads fails every job that takes over 1 s.
-- Seen in a simulation: the first repair onto a disk that had just restarted went to spare nodes that were down, and failed for the whole chunk. The retry follows after 10 s.
 - Seen once: with 5 of 14 small disks replaced, retained sources filled a cluster that was a quarter full, and writes fell
   from 51 to 9 MiB/s.
 - Seen once among mixed releases: storage nodes that were cut from the leader stayed down for 75 s.

@@ -16,6 +16,6 @@ while `HostSpaces::can_keep_rack_limit` still holds: placement gives up the limi
 [wait for that](uncounted-garbage-drops-rack-limit.md). Counting the padding as live was rejected on paper: it would end the rack limit at the same fill.
 
 That also returns the reserve, because repair lowers the free share to that watermark. With 14 disks of 128 MiB, filled to 86%, release 0.4.0 left 2,099 chunks
-degraded after 90 s, and this one none after 60 s. The run with disks of 1 GiB was not repeated.
+degraded after 90 s, and this one none after 60 s. The run with disks of 1 GiB now leaves none after 90 s.
 
 **Tests.** `test_chunk_padding.py`, and `SpaceTest.PaddingOfSmallChunksYieldsItsSpaceToRepair`, which leaves 1,089 chunks degraded without the fix.

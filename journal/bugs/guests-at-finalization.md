@@ -13,4 +13,8 @@
 **What remains.** A guest is registered only once its gateway has reopened the volume, and its relay is connected. The order of two guests that opened
 the volume before the finalization, under different relay processes, is arbitrary.
 
+**Open regression.** A model found that a process which closes the volume without `DISC` and without a write gets its next identifier at that close (`withdraw_registration`).
+If it reopens the volume after an owner of its client has started, it sorts before that owner, so a handover fences it. No fix was attempted.
+`known_issues/test_handover_to_former_reader.py` shows it.
+
 **Tests.** `test_guests_at_finalization.py`, `OwnershipTest.GuestsOfOneRelayRegisterInTheOrderOfTheirIds`.

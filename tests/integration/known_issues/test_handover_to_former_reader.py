@@ -1,4 +1,4 @@
-"""A handover within one client, to a process that closed the volume without DISC and reopened it."""
+"""A handover within one client, to a process that has closed without DISC and reopened."""
 
 import time
 

@@ -8,6 +8,7 @@
 #include "management/metadata_groups.h"
 #include "management/shard_moves.h"
 #include "management/usage.h"
+#include "protocol/volume_methods.h"
 
 namespace caldera::management {
 namespace {
@@ -78,7 +79,7 @@ class SnapshotTreeTest : public MovedVolumeTest {
 
   void expect_all_contents() {
     expect_contents(*client, head_contents);
-    for (uint32_t index = 0; index < kSnapshotCount; ++index) {
+    for (uint32_t index = 0; index < snapshot_contents.size(); ++index) {
       const auto attachments = execute(attach_snapshots, {{kVolume, std::to_string(index)}}, {});
       expect_contents(connect(nbd::parse_uri(attachments.front().uri).value()),
                       snapshot_contents[index]);
@@ -147,6 +148,39 @@ TEST_F(SnapshotTreeTest, RemovalResumesAfterCancellationsAtAnyStep) {
   run_for(2min);
   execute(wait_until_shard_empty, shard);
   expect_all_contents();
+}
+
+TEST_F(SnapshotTreeTest, FlatteningContinuesAfterARollback) {
+  move_to_other_shard();
+  execute(detach_volumes, {kVolume});
+  get_process(NodeRole::kWorker).crash();
+  execute(start_flattening, {kVolume});
+  execute(roll_back_snapshot, {kVolume, "0"});
+  execute(delete_snapshots, {{kVolume, std::to_string(kSnapshotCount - 1)}});
+  snapshot_contents.pop_back();
+  head_contents = snapshot_contents.front();
+  EXPECT_TRUE(execute(get_volume_info, kVolume).is_flattening);
+  get_process(NodeRole::kWorker).restart();
+  run_for(2min);
+  const VolumeInfo info = execute(get_volume_info, kVolume);
+  EXPECT_FALSE(info.has_earlier_maps);
+  EXPECT_LT(info.stored_bytes, 2 * kSharedBlockCount * kBlockSize);
+  client = &open_volume();
+  expect_all_contents();
+}
+
+TEST_F(SnapshotTreeTest, DeletionDuringAFlatteningDropsAllMaps) {
+  move_to_other_shard();
+  execute(detach_volumes, {kVolume});
+  get_process(NodeRole::kWorker).crash();
+  execute(start_flattening, {kVolume});
+  execute(delete_volumes, {kVolume});
+  run_for(1min);
+  for (const ShardId shard : {ShardId(1), ShardId(2)}) {
+    const auto listing = run(cluster->make_context().cluster.call_shard(shard, methods::kListMaps,
+                                                                        proto::ListMapsRequest()));
+    EXPECT_EQ(listing.value().maps_size(), 0);
+  }
 }
 
 class BusyMovedVolumeTest : public MovedVolumeTest {

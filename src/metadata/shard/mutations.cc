@@ -97,16 +97,32 @@ std::optional<MapId> release_parent(ShardState& state, MapState& map) {
   return parent->map;
 }
 
+// Starts the flattening of the older sibling that is the base of `flattening`, which has ended.
+void continue_with_sibling(ShardState& state, const Flattening& flattening) {
+  const MapId base = flattening.base.value().map;
+  // Two flattenings can have the same base, and a second flattening of it would be a full copy.
+  if (state.format_version < kFormatVersion5 ||
+      is_qualified_identifier(state.maps.get(base).pin_owner.value)) {
+    start_flattenings(state, {base}, flattening.removed_shard);
+  }
+}
+
 // A flattening alone does not keep its map.
 void cancel_unneeded_flattening(ShardState& state, MapState& map) {
   if (map.flattening && !map.is_writable && map.retained_versions.size() == 1 &&
       map.retained_versions.begin()->second == 1) {
-    const std::optional<MapReference> base = map.flattening->base;
-    map.flattening.reset();
+    const Flattening flattening = *std::exchange(map.flattening, std::nullopt);
     map.retained_versions.clear();
-    if (base) {
-      release_version(state, base->map, base->version);
+    if (!flattening.base) {
+      return;
     }
+    // Nothing else records that the older siblings are due. If only this flattening retains the
+    // base, its release continues with the next one. A removal repeats its request instead.
+    if (state.format_version >= kFormatVersion5 && map.pin_owner != VolumeId() &&
+        flattening.removed_shard == ShardId()) {
+      continue_with_sibling(state, flattening);
+    }
+    release_version(state, flattening.base->map, flattening.base->version);
   }
 }
 
@@ -153,6 +169,16 @@ const MapState* find_older_sibling(const ShardState& state, const MapState& map,
                  older->has_no_entries() && older->retained_versions.contains(older->version)
              ? older
              : nullptr;
+}
+
+// Returns the sibling whose flattening starts at the end of that of `map`.
+const MapState* find_next_sibling(const ShardState& state, const MapState& map,
+                                  ShardId removed_shard) {
+  if (!map.flattening || state.format_version < kFormatVersion5) {
+    return find_older_sibling(state, map, removed_shard);
+  }
+  const std::optional<MapReference>& base = map.flattening->base;
+  return base && map.pin_owner != VolumeId() ? &state.maps.get(base->map) : nullptr;
 }
 
 // Copies only the difference from the older sibling, if there is one. That is flattened next,
@@ -335,9 +361,9 @@ void start_flattenings(ShardState& state, const std::set<MapId>& maps, ShardId r
   std::set<MapId> bases;
   for (const MapId id : maps) {
     // The flattenings continue through the siblings that `maps` omits.
-    const MapState* base = find_older_sibling(state, state.maps.get(id), removed_shard);
+    const MapState* base = find_next_sibling(state, state.maps.get(id), removed_shard);
     while (base != nullptr && bases.insert(base->id).second && base->first_sibling != MapId()) {
-      base = find_older_sibling(state, *base, removed_shard);
+      base = find_next_sibling(state, *base, removed_shard);
     }
   }
   for (const MapId id : maps) {
@@ -414,7 +440,7 @@ void finish_flattening(ShardState& state, MapId map) {
   }
   drop_unused_maps(state, former_parent);
   if (has_sibling_base) {
-    start_flattenings(state, {flattening.base.value().map}, flattening.removed_shard);
+    continue_with_sibling(state, flattening);
   }
 }
 

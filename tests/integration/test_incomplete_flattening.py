@@ -6,7 +6,6 @@ import pytest
 
 from harness.client import BLOCK_SIZE, Client, generate_data
 from harness.cluster import MIB, Cluster
-from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import wait_until
 
@@ -25,8 +24,7 @@ def is_flattening(cluster: Cluster) -> bool:
 def check_stored_bytes_after_flattening(cluster: Cluster, min_bytes: int) -> None:
     wait_until(lambda: not is_flattening(cluster), "the flattening has ended")
     stored_bytes = cluster.run_json("volume", "info", "vm")["stored_bytes"]
-    check_promise(stored_bytes >= min_bytes,
-                  f"stored_bytes={stored_bytes}, expected at least {min_bytes}")
+    assert stored_bytes >= min_bytes
 
 
 @pytest.fixture
@@ -42,7 +40,6 @@ def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
     return cluster
 
 
-@expect_failure("the rollback drops the only map that is being flattened", is_strict=True)
 def test_flattening_continues_after_a_rollback(cluster: Cluster) -> None:
     cluster.kill_nodes("worker-0")
 
@@ -53,7 +50,6 @@ def test_flattening_continues_after_a_rollback(cluster: Cluster) -> None:
     check_stored_bytes_after_flattening(cluster, MIB)
 
 
-@expect_failure("the flattening for the removal does not continue to the snapshot", is_strict=True)
 def test_flattening_during_a_removal_copies_the_snapshot(cluster: Cluster) -> None:
     write_volume(cluster, b"a" * BLOCK_SIZE)
     cluster.run("volume", "move", "vm", "--shard", 3)

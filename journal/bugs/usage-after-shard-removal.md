@@ -6,6 +6,6 @@
 
 **Fix.** The oldest version of a map without a parent owns all of its allocated blocks, whenever they were measured. A map whose parent has changed, or a moved one without a measurement, does not wait for a pause.
 
-**What remains.** If the flattening ends before the first measurement, the figures are 0 until that: seconds, or longer behind many other volumes.
+If the flattening ended before the first measurement, the figures were still 0 until that. Listings now estimate them from the live blocks of the map's ranges, up to its size. The estimate includes map pages, and no planner uses it.
 
 **Test.** `BusyMovedVolumeTest`.

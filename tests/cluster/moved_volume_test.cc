@@ -221,6 +221,18 @@ TEST_F(BusyMovedVolumeTest, UsageDoesNotFallAtTheEndOfAFlattening) {
   EXPECT_FALSE(execute(get_volume_info, kVolume).is_flattening);
 }
 
+TEST_F(BusyMovedVolumeTest, UsageDoesNotFallIfAFlatteningPrecedesTheFirstMeasurement) {
+  move_to_other_shard();
+  execute(start_flattening, {kVolume});
+  for (int count = 0; count < 50; ++count) {
+    write_for(100ms);
+    const uint64_t used_bytes = execute(describe_volumes).at(0).usage.used_bytes;
+    ASSERT_GE(used_bytes, kBlockCount * kBlockSize);
+    ASSERT_LE(used_bytes, (kBlockCount + 1) * kBlockSize);
+  }
+  EXPECT_FALSE(execute(get_volume_info, kVolume).is_flattening);
+}
+
 TEST_F(MovedVolumeTest, WaitForAFlatteningFollowsTheVolume) {
   write_blocks(0, 64, 'a');
   create_snapshot("first");

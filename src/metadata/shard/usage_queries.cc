@@ -9,9 +9,29 @@
 namespace caldera::queries {
 namespace {
 
+// The flattening of a moved map drops the figures of its former parent. If that precedes its first
+// measurement, the blocks in its ranges are the estimate.
+std::vector<VersionUsage> estimate_version_usage(const MapState& map) {
+  std::vector<VersionUsage> versions = list_version_usage(map);
+  if (versions.empty() || !map.measurements.empty() || map.first_sibling == MapId() ||
+      map.pin_owner != VolumeId()) {
+    return versions;
+  }
+  uint64_t block_count = 0;
+  for (const auto& [index, range] : map.ranges) {
+    block_count += range->chunks.get_live_block_count();
+  }
+  block_count = std::min(block_count, map.block_count);
+  versions.front().written_block_count = block_count;
+  for (VersionUsage& usage : versions) {
+    usage.allocated_block_count = block_count;
+  }
+  return versions;
+}
+
 struct MeasuredMap {
   const MapState* state;
-  std::vector<VersionUsage> versions = list_version_usage(*state);
+  std::vector<VersionUsage> versions = estimate_version_usage(*state);
   bool is_narrowing = false;  // See is_narrowed_from().
 };
 

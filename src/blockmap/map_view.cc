@@ -429,7 +429,10 @@ Task<Status> MapView::prepare_retry(Attempts& attempts, Error error) {
       co_return Status();
     }
     if (view != this && has_error(header, ErrorCode::kNotFound)) {
-      break;  // A flattening has just released this ancestor, as the next attempt will see.
+      // A flattening may just have released this ancestor, as the next attempt will see. Without
+      // an element for it, the counts could equal those from before the ancestor was loaded.
+      edit_counts.push_back(UINT64_MAX);
+      break;
     }
     CO_RETURN_IF_ERROR(header);
     edit_counts.push_back(header->edit_count());

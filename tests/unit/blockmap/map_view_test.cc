@@ -78,6 +78,9 @@ class MapViewTest : public testing::Test {
   Task<Result<proto::MapRoot>> load_map(proto::LoadMapRequest request) {
     const Delays delays = map_delays[map_load_count++];
     co_await sleep_for(delays.request);
+    if (request.map() != kSnapshot.map.value) {
+      co_return load_parent_map();
+    }
     proto::MapRoot root;
     *root.mutable_header() = header;
     for (uint64_t index = 0; index < kRangeCount; ++index) {
@@ -96,7 +99,11 @@ class MapViewTest : public testing::Test {
     co_return root;
   }
 
-  Task<Result<proto::LoadRangeResponse>> load_range(proto::LoadRangeRequest request) {
+  virtual Result<proto::MapRoot> load_parent_map() {
+    return make_error(ErrorCode::kNotFound, "the parent does not exist");
+  }
+
+  virtual Task<Result<proto::LoadRangeResponse>> load_range(proto::LoadRangeRequest request) {
     proto::LoadRangeResponse response;
     *response.mutable_header() = header;
     if (request.range_index() == 0) {
@@ -224,6 +231,56 @@ TEST_F(MapViewTest, AReloadFetchesTailChunksOnlyAfterAnEdit) {
   sent_entry_count = 0;
   force_reload(view);
   EXPECT_EQ(sent_entry_count, 0);
+}
+
+// The first two loads of the map's range fail. Then the parent's range fails, as after the
+// flattening of the parent, and a flattening of the map releases the parent during the reload.
+class FlattenedMapViewTest : public MapViewTest {
+ protected:
+  FlattenedMapViewTest() {
+    *header.mutable_parent() = to_proto(MapReference{kSnapshot.shard, MapId(9), kSnapshot.version});
+  }
+
+  Result<proto::MapRoot> load_parent_map() override {
+    if (std::exchange(is_parent_loaded, true)) {
+      if (ends_flattening) {
+        header.clear_parent();
+        record_edit();
+      }
+      return MapViewTest::load_parent_map();
+    }
+    proto::MapRoot root;
+    root.mutable_header()->add_snapshot_versions(kSnapshot.version.value);
+    root.mutable_header()->set_range_block_count(kRangeBlockCount);
+    root.add_range_indexes(1);
+    return root;
+  }
+
+  Task<Result<proto::LoadRangeResponse>> load_range(proto::LoadRangeRequest request) override {
+    if (request.map() != kSnapshot.map.value || ++range_load_count <= 2) {
+      co_return make_error(ErrorCode::kNotFound, "injected failure");
+    }
+    co_return co_await MapViewTest::load_range(std::move(request));
+  }
+
+  bool ends_flattening = true;
+  bool is_parent_loaded = false;
+  size_t range_load_count = 0;
+};
+
+TEST_F(FlattenedMapViewTest, ALookupIsRepeatedIfItsReloadFindsAnAncestorReleased) {
+  MapView& view = load_view(/*is_head=*/false);
+  const LookupResult& result = start_lookup(view, kRangeBlockCount);
+  ASSERT_TRUE(cluster.simulator.run_until([&] { return result.has_value(); }, 10s));
+  EXPECT_TRUE(result.value());
+}
+
+TEST_F(FlattenedMapViewTest, ALookupFailsIfAnAncestorStaysMissing) {
+  ends_flattening = false;
+  MapView& view = load_view(/*is_head=*/false);
+  const LookupResult& result = start_lookup(view, kRangeBlockCount);
+  ASSERT_TRUE(cluster.simulator.run_until([&] { return result.has_value(); }, 10s));
+  EXPECT_TRUE(has_error(result.value(), ErrorCode::kNotFound));
 }
 
 }  // namespace

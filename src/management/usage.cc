@@ -343,7 +343,13 @@ Task<Result<proto::ListUsageResponse>> measure_in_shard(Context context, uint64_
   ObjectIo io(context.cluster);
   for (const proto::MapUsage& map : page.maps()) {
     if (!map.job().measurements().empty()) {
-      auto measured = co_await measure_map(io, shard, map.job());
+      proto::MeasureJob job = map.job();
+      auto measured = co_await measure_map(io, shard, job);
+      // Only this kind of job passes over a lost ancestor or map page.
+      if (has_error(measured, ErrorCode::kDataLost)) {
+        job.set_counts_lost_blocks(true);
+        measured = co_await measure_map(io, shard, job);
+      }
       // A move drops the maps without entries.
       if (has_error(measured, ErrorCode::kNotFound)) {
         continue;

@@ -2,6 +2,7 @@
 
 #include "cluster/grown_cluster_fixture.h"
 #include "management/flatten.h"
+#include "management/usage.h"
 #include "management/volume_groups.h"
 #include "metadata/recovery/recovery_methods.h"
 #include "protocol/volume_methods.h"
@@ -128,6 +129,16 @@ TEST_F(SecondRecoveryTest, SeveredCloneRegainsItsParent) {
   nbd::Client& reopened = open_volume("clone");
   EXPECT_EQ(read_block(reopened, 0), make_block('b'));
   EXPECT_EQ(read_block(reopened, 1), make_block('c'));
+}
+
+TEST_F(SecondRecoveryTest, UsageOfASeveredCloneCountsItsOwnBlocks) {
+  const nbd::Uri uri = start_cluster_with_remote_shard();
+  back_up();
+  ASSERT_TRUE(write_block(connect(uri), 0, 'b'));
+  create_clone_beside("remote", kVolume);
+  recover_on_blank_disks();
+  ASSERT_TRUE(write_block(open_volume("clone"), 1, 'c'));
+  EXPECT_EQ(execute(list_usage, "clone").at(0).figures.used_bytes, kBlockSize);
 }
 
 TEST_F(SecondRecoveryTest, ReturnedCloneKeepsItsParent) {

@@ -133,12 +133,26 @@ Task<> assess_schedules(Context context, ClusterStatus& status) {
                       schedule.settings().name(), schedule.last_run().skipped_count()));
     }
   }
-  if (list && status.is_metadata_available) {
+  const auto warn_of_unknown_backups = [&](const auto& cause) {
+    status.warnings.push_back(fmt::format(
+        "The state of the backups is unknown ({}). Run 'caldera backup status'.", cause));
+  };
+  const auto has_backup = [](const auto& schedule) { return schedule.settings().has_backup(); };
+  if (!list) {
+    // A leader without schedules makes no backups.
+    if (list.error().code != ErrorCode::kUnsupported) {
+      warn_of_unknown_backups(list.error());
+    }
+  } else if (status.is_metadata_available) {
     context.deadline = std::min(context.deadline, get_time() + context.query_timeout);
     if (Result<BackupReport> report = co_await load_backup_report(context, *list)) {
       status.backups = std::move(report->volumes);
       std::ranges::move(report->warnings, std::back_inserter(status.warnings));
+    } else {
+      warn_of_unknown_backups(report.error());
     }
+  } else if (std::ranges::any_of(list->schedules(), has_backup)) {
+    warn_of_unknown_backups("a shard is unavailable");
   }
 }
 

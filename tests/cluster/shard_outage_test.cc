@@ -27,6 +27,20 @@ class ShardOutageTest : public GrownClusterFixture {
   const Indexes kShardNodes{3, 4, 5};
 };
 
+TEST_F(ShardOutageTest, NewVolumesGoToAnAvailableShard) {
+  create_snapshot("base");
+  stop_second_shard();
+  ASSERT_NO_FATAL_FAILURE(create_volume("created"));
+  EXPECT_EQ(get_shard("created"), ShardId(3));
+  ASSERT_NO_FATAL_FAILURE(create_clone("base", "clone"));
+  EXPECT_NE(get_shard("clone"), ShardId(2));
+
+  apply_to_nodes(kShardNodes, &Process::restart);
+  run_for(10s);
+  create_volume("later");
+  EXPECT_EQ(get_shard("later"), ShardId(2));
+}
+
 TEST_F(ShardOutageTest, StatusWarnsThatTheBackupsAreUnknown) {
   const auto has_warning = Contains(HasSubstr("The state of the backups is unknown"));
   execute(set_schedule, {.name = "daily", .keep_count = 1});

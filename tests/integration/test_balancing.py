@@ -9,6 +9,7 @@ from harness.gateway_group import find_holder
 from harness.load import repeat_in_background, run_bench
 from harness.scenarios import SMALL_CLUSTER, reconfigure_nodes
 from harness.waiting import wait_until
+from soak.support import run_shard_nodes
 from test_hypervisor_settings import attach_through_relay
 
 
@@ -51,6 +52,32 @@ def test_volumes_stay_in_their_shards_if_that_balancing_is_off(
     uris = cluster.run("volume", "attach", *shards).stdout.split()
     run_bench(uris, "--writes=0.5", "--rate=500", "--duration=12")
     assert get_shards(cluster) == shards
+
+
+def test_hot_shard_is_relieved_toward_an_available_shard(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(**SMALL_CLUSTER | {"shards": 2, "gateways": 3})
+    configure_balancer(cluster, hot_iops=20)
+    names = ["a", "b", "c"]
+    cluster.run("volume", "create", *names, "quiet", "--size", "1M")
+    cluster.run("volume", "move", *names, "--shard", 1, "--no-pin")
+    cluster.run("volume", "move", "quiet", "--shard", 2)
+    clients = [Client(cluster.attach(name, "--gateway", f"gateway-{index}"))
+               for index, name in enumerate(names)]
+    # Shard 2 gets a quarter of the load of each other volume, and shard 3 is idle.
+    clients = 4 * clients + [Client(cluster.attach("quiet", "--gateway", "gateway-0"))]
+    with run_shard_nodes(cluster):
+        wait_until(lambda: len(cluster.run_json("metadata", "list")) == 6, "the nodes register")
+        cluster.run("metadata", "add-shards", "--total", 3, "--wait")
+
+    def read_volumes() -> None:
+        for client in clients:
+            client.read(0, 4096)
+        time.sleep(0.02)
+
+    with repeat_in_background(read_volumes):
+        wait_until(lambda: any(cluster.run_json("volume", "info", name)["shard"] == 2
+                               for name in names), "a volume moves to shard 2")
 
 
 def test_hot_gateway_gives_up_only_a_volume_with_a_relay(

@@ -7,6 +7,7 @@
 #include "metadata/cluster/duplicate_repair.h"
 #include "metadata/cluster/format_support.h"
 #include "metadata/cluster/gateway_peers.h"
+#include "metadata/cluster/group_availability.h"
 #include "metadata/cluster/leader_announcer.h"
 #include "metadata/cluster/live_data_monitor.h"
 #include "metadata/cluster/load_balancer.h"
@@ -163,6 +164,37 @@ Task<Status> wait_until_operation_witnessed(ClusterContext context, std::string 
   co_return make_error(
       ErrorCode::kBusy,
       "the operation is applied, and waits for the storage nodes: see 'caldera status'");
+}
+
+// Sets the shard of a creation if one that it would get by default is down. It would otherwise wait
+// for that shard, and keep its names locked.
+Task<> avoid_unavailable_shards(ClusterContext context, proto::ChangeVolumesRequest& request) {
+  const ClusterState& state = context.get_state();
+  std::vector<ShardId> shards = list_active_shards(state);
+  if (request.shard() != 0 || shards.size() < 2 ||
+      state.directory.get_operations().contains(request.request_id()) ||
+      state.directory.find_outcome(request.request_id()) != nullptr) {
+    co_return;
+  }
+  ShardId filling_shard;
+  const std::vector<ShardId> selection = state.directory.select_shards(
+      request, state.shards.size(), context.options.max_shard_imbalance, filling_shard);
+  const std::set<ShardId> default_shards(selection.begin(), selection.end());
+  const std::vector<ShardId> probed_shards(default_shards.begin(), default_shards.end());
+  std::erase_if(shards, [&](ShardId shard) { return default_shards.contains(shard); });
+  std::vector<ShardId> candidates = co_await list_available_shards(context.cluster, probed_shards);
+  if (candidates.size() == probed_shards.size()) {
+    co_return;
+  }
+  if (candidates.empty()) {
+    candidates = co_await list_available_shards(context.cluster, std::move(shards));
+  }
+  if (!candidates.empty()) {
+    const VolumeDirectory& directory = context.get_state().directory;
+    request.set_shard(std::ranges::min(candidates, {}, [&](ShardId shard) {
+                        return directory.count_volumes(shard);
+                      }).value);
+  }
 }
 
 }  // namespace
@@ -792,6 +824,9 @@ Task<Result<proto::Empty>> ClusterService::change_volumes(proto::ChangeVolumesRe
   if (is_creation(request) && context_.get_state().format_version >= kFormatVersion4) {
     request.mutable_attributes()->set_created_at_ms(get_wall_time().time_since_epoch() / 1ms);
     request.mutable_attributes()->set_request_index(get_request_index(request.request_id()));
+  }
+  if (is_creation(request)) {
+    co_await avoid_unavailable_shards(context_, request);
   }
   const std::string request_id = request.request_id();
   const Instant deadline = get_time() + kOperationWaitTimeout;

@@ -9,6 +9,7 @@ namespace caldera {
 namespace {
 
 constexpr Duration kAvailabilityTimeout = 10s;
+constexpr Duration kProbeTimeout = 2s;
 constexpr Duration kRetryDelay = 1s;
 
 Task<Status> check_groups_available(ClusterClient& cluster, const std::string& address) {
@@ -40,13 +41,30 @@ Task<> wait_until_groups_available(ClusterClient& cluster, Address address) {
 }
 
 Task<Status> check_shard_serving(ClusterClient& cluster, ShardId shard) {
-  constexpr Duration kProbeTimeout = 2s;
   const auto response = co_await cluster.call_shard(shard, methods::kWaitForWitnesses, {},
                                                     {.deadline = get_time() + kProbeTimeout});
   if (!response) {
     co_return make_error(ErrorCode::kBusy, "shard {} does not serve: {}", shard, response.error());
   }
   co_return Status();
+}
+
+Task<std::vector<ShardId>> list_available_shards(ClusterClient& cluster,
+                                                 std::vector<ShardId> shards) {
+  std::vector<Task<Result<proto::GroupHealth>>> calls;
+  calls.reserve(shards.size());
+  for (const ShardId shard : shards) {
+    calls.push_back(cluster.call_shard(shard, methods::kGetGroupHealth, {},
+                                       {.deadline = get_time() + kProbeTimeout}));
+  }
+  const auto responses = co_await wait_for_all(std::move(calls));
+  std::vector<ShardId> available_shards;
+  for (size_t index = 0; index < shards.size(); ++index) {
+    if (responses[index]) {
+      available_shards.push_back(shards[index]);
+    }
+  }
+  co_return available_shards;
 }
 
 }  // namespace caldera

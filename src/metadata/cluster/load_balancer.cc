@@ -13,6 +13,7 @@
 #include "base/hash_map.h"
 #include "base/log.h"
 #include "metadata/cluster/balance_planner.h"
+#include "metadata/cluster/group_availability.h"
 #include "metadata/cluster/shard_remover.h"
 #include "protocol/activity_methods.h"
 #include "protocol/gateway_group.h"
@@ -92,8 +93,13 @@ class LoadBalancer {
     // Before version 5, a move loses some state that names the volume's shard.
     if (context_.options.balances_shards &&
         context_.get_state().format_version >= kFormatVersion5) {
-      const ShardMoves moves = plan_shard_moves(loads, list_active_shards(context_.get_state()),
-                                                gateway_count_, hot_iops);
+      std::vector<ShardId> shards = list_active_shards(context_.get_state());
+      if (plan_shard_moves(loads, shards, gateway_count_, hot_iops).empty()) {
+        co_return;
+      }
+      // A shard that is down has no load, so the plan would prefer it.
+      shards = co_await list_available_shards(context_.cluster, std::move(shards));
+      const ShardMoves moves = plan_shard_moves(loads, shards, gateway_count_, hot_iops);
       co_await move_between_shards(moves);
     }
   }

@@ -219,8 +219,11 @@ Status VolumeDirectory::check_names(const Request& request) const {
 
 // A batch of up to `max_shard_imbalance` volumes is never split, so its volumes can be snapshotted
 // atomically.
-void VolumeDirectory::assign_locations(proto::VolumeOperation& operation, uint32_t shard_count,
-                                       uint32_t max_shard_imbalance) {
+std::vector<ShardId> VolumeDirectory::select_shards(const Request& request, uint32_t shard_count,
+                                                    uint32_t max_shard_imbalance,
+                                                    ShardId& filling_shard) const {
+  filling_shard = filling_shard_;
+  std::vector<ShardId> shards;
   std::vector<uint64_t> counts(shard_count);
   for (const auto& [shard, count] : volume_counts_) {
     counts.at(shard.value - 1) = count;
@@ -228,23 +231,30 @@ void VolumeDirectory::assign_locations(proto::VolumeOperation& operation, uint32
   for (const ShardId shard : removed_shards_) {
     counts.at(shard.value - 1) = UINT64_MAX / 2;
   }
-  const ShardId requested_shard(operation.request().shard());
-  for (uint64_t remaining_count = operation.request().names_size(); remaining_count > 0;) {
+  const ShardId requested_shard(request.shard());
+  for (uint64_t remaining_count = request.names_size(); remaining_count > 0;) {
     const uint64_t group_size =
         std::min<uint64_t>(remaining_count, std::max(max_shard_imbalance, 1U));
     const auto emptiest = std::ranges::min_element(counts);
-    if (counts[filling_shard_.value - 1] + group_size > *emptiest + max_shard_imbalance) {
-      filling_shard_ = ShardId(emptiest - counts.begin() + 1);
+    if (counts[filling_shard.value - 1] + group_size > *emptiest + max_shard_imbalance) {
+      filling_shard = ShardId(emptiest - counts.begin() + 1);
     }
     const ShardId shard = requested_shard == ShardId() || removed_shards_.contains(requested_shard)
-                              ? filling_shard_
+                              ? filling_shard
                               : requested_shard;
-    for (uint64_t item = 0; item < group_size; ++item) {
-      last_volume_ = last_volume_ + 1;
-      *operation.add_locations() = to_proto(VolumeLocation{last_volume_, shard});
-    }
+    shards.insert(shards.end(), group_size, shard);
     counts[shard.value - 1] += group_size;
     remaining_count -= group_size;
+  }
+  return shards;
+}
+
+void VolumeDirectory::assign_locations(proto::VolumeOperation& operation, uint32_t shard_count,
+                                       uint32_t max_shard_imbalance) {
+  for (const ShardId shard :
+       select_shards(operation.request(), shard_count, max_shard_imbalance, filling_shard_)) {
+    last_volume_ = last_volume_ + 1;
+    *operation.add_locations() = to_proto(VolumeLocation{last_volume_, shard});
   }
 }
 

@@ -120,6 +120,12 @@ class VolumeDirectory {
   // Every creation of a volume with a lower identifier has finished or been aborted.
   VolumeId get_creation_watermark() const;
 
+  // Returns the shard of each of the volumes that the creation `request` would get now.
+  // `filling_shard` receives the shard for the next volumes.
+  std::vector<ShardId> select_shards(const proto::ChangeVolumesRequest& request,
+                                     uint32_t shard_count, uint32_t max_shard_imbalance,
+                                     ShardId& filling_shard) const;
+
   // Records the intent of a request, or its outcome if a name is wrong, unless either is already
   // recorded. Fails, with no effect, if the request is malformed or with kBusy.
   Status begin_operation(uint64_t index, const proto::ClusterCommand::BeginOperation& command,

@@ -1,4 +1,6 @@
 // The space that moves between shards and removals of shards reserve.
+#include <gtest/gtest-spi.h>
+
 #include <optional>
 #include <string>
 #include <vector>
@@ -86,6 +88,31 @@ TEST_F(MoveSpaceTest, ConcurrentMovesReserveSeparateSpace) {
   get_process(NodeRole::kWorker).restart();
   run_for(2min);
   EXPECT_TRUE(try_move(names[refused_index]));
+}
+
+TEST_F(MoveSpaceTest, CloneReservesNoSpaceForItsImage) {
+  create_full_volume("image", 55);
+  ASSERT_TRUE(run(create_snapshots(cluster->make_context(), {{"image", "base"}})));
+  for (const std::string name : {"first", "second"}) {
+    ASSERT_TRUE(run(clone_volumes_in_shard(cluster->make_context(), {"image", "base"}, {name},
+                                           {.neighbor = "image"})));
+    write_data(connect(attach_volume(name)), 1, 'b');
+    EXPECT_TRUE(try_move(name));
+  }
+}
+
+// Known issue: no flattening ends the reservation, because its copy would include the image.
+TEST_F(MoveSpaceTest, MovedCloneDoesNotBlockLaterMoves) {
+  create_full_volume("image", 30);
+  ASSERT_TRUE(run(create_snapshots(cluster->make_context(), {{"image", "base"}})));
+  ASSERT_TRUE(run(clone_volumes_in_shard(cluster->make_context(), {"image", "base"}, {"clone"},
+                                         {.neighbor = "image"})));
+  write_data(connect(attach_volume("clone")), 12, 'b');
+  create_full_volume("other", 12);
+  ASSERT_TRUE(try_move("clone"));
+  run_for(5min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_error(try_move("other"), ErrorCode::kNoSpace)),
+                          "kNoSpace");
 }
 
 TEST_F(MoveSpaceTest, CopyStartsBeforeOtherWritesTakeItsSpace) {

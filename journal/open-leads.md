@@ -36,7 +36,6 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - A shard leader with a frozen view may keep refusing commits on a disk that has returned. A slow storage node in a metadata outage of
   over 20 s ends the leases of the waiting commits.
 - A blank replica that restarts during its catch-up may discard its log once more.
-- A read may get a false `EIO` if two flattenings end during it (`prepare_retry`).
 - The confirmations of reads load a shard with up to one request in flight for each gateway thread. That was not measured at scale.
 - The groups of a recovery decide independently, so a shard can take a generation that the cluster group gives up. An unreachable
   node of 0.2.0 counts as down, so the recovery finalizes the upgrade. A copied `unformed` file can form a blank cluster again.
@@ -53,8 +52,6 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - While the space budget of repair is used up, the rebuilds of replaced and damaged disks also run one at a time (`RepairPlanner::claim_job`).
 - `resume-reclamation` may pass on a heartbeat that precedes a storage node's view of a recovered shard, if views spread slowly. The node's later
   report would then make its disk count as exchanged (`wait_until_losses_reported`).
-- The balancer relieves a hot shard toward the least loaded one, which a shard that is down always is. Each failed move also starts its volumes' cooldown.
-- The balancer's moves of clones keep their reservation, which includes their image if that is in the previous shard. Many may refuse all later moves and removals.
 - A hung disk whose log backlog is full rejects appends at once and passes probes, which may also [fill a small cluster](bugs/failed-attempts-fill-disks.md).
 - Shards count the space of hosts that only the gateways and workers cannot reach. With racks of 4, 4, 4 and 4, and two hosts of one rack cut off in that way,
   writes waited for 10 to 23 s at 66% full before they exceeded the rack limit. At 80%, overwrites stalled for up to 41 s and got `ENOSPC`, also before 46a197d4.
@@ -78,16 +75,13 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - A clone's `chain_depth` may stop being an upper bound after a partial flattening in another shard skips a map that awaits a full one.
 - A moved volume that is flattened against a sibling reads its holes through that sibling's parent until the sibling is flattened. If that parent is in a third
   shard, the volume may need a shard that it did not need before (`find_older_sibling`).
-- An automatic flattening of a moved volume may make a concurrent `volume flatten` [skip its snapshots](bugs/flattening-skips-snapshots.md). Two attempts did not show it.
 - While the cluster group was down, writes waited up to 21 s after a majority of their shard had restarted beside one replica with a view. The machine was busy, and the cause is unknown.
 - A flattening scans a sparse volume 1 GiB at a time. A volume of 1 PiB with 1 GiB of scattered writes once delayed the release of
   another volume's snapshot by 68 s.
 - If the backups of a volume group's members lag differently, they may skip different runs, and keep no snapshot in common.
-- `status` omits the backups without a warning if their listing fails or a shard is down (`assess_schedules`).
 - A deletion that is pending while its shard is down may apply after a recovery has detached the volume, although the attachment would have refused it.
-- `volume usage NAME` fails for a clone whose parent a recovery has lost. A restore fails at once if no gateway runs at its start.
+- A restore fails at once if no gateway runs at its start.
 - Seen once: `volume export` to `rclone serve s3` 1.73 repeated its first `POST` until the timeout, and reported a server failure with status 200.
-- Seen once: a creation and a restore timed out while a shard was down, because that shard was the one for new volumes. A restore cannot select another.
 - A daemon that the command of `cluster restart` starts may inherit its lock, so that `--from` cannot continue the permit of a killed run.
 - `DELETE /v1/NODES/maintenance` answers 204 while another token's permit keeps the nodes in maintenance, as after a token's replacement.
 - If a bucket's versioning is enabled on Ceph 16 while two writers of one volume run, both have already tested `If-None-Match`, and one may overwrite the other's manifest.

@@ -109,6 +109,11 @@ bool has_majority_with_replacements(const ReplicaSurvey& survey, const ReplicaRe
     // Release 0.2.0 omits `configuration_index`, and its votes do not count in such an election.
     if (replica == nullptr || !replica->has_configuration_index() || !is_writable(survey, member) ||
         replica->last_index() == 0 || get_log_position(replica) > get_log_position(&candidate)) {
+      // The election also needs this voter declared lost, but nothing waits for an intact member.
+      // Its log is empty if it has abandoned a fork.
+      if (raft::is_voter(member) && replica != nullptr && is_writable(survey, member)) {
+        return false;
+      }
       ++unknown_count;
     } else if (member.role() != raft::proto::ROLE_LEARNER) {
       ++covered_count;
@@ -323,7 +328,11 @@ std::vector<std::string> list_problems(const std::map<uint32_t, GroupCondition>&
 }  // namespace
 
 Task<std::vector<std::string>> diagnose_metadata_groups(Context context) {
-  co_return list_problems(assess_groups(co_await survey_replicas(context)));
+  co_return diagnose_replica_survey(co_await survey_replicas(context));
+}
+
+std::vector<std::string> diagnose_replica_survey(const ReplicaSurvey& survey) {
+  return list_problems(assess_groups(survey));
 }
 
 Task<Error> add_quorum_diagnosis(Context context, Error error) {

@@ -5,12 +5,16 @@
 #include <vector>
 
 #include "management/context.h"
+#include "management/recovery/replica_survey.h"
 
 namespace caldera::management {
 
 // Asks every replica, and returns sentences that name each cause and the next command. They omit
 // the groups that have a leader or can elect one, and are empty if no metadata node answers.
 Task<std::vector<std::string>> diagnose_metadata_groups(Context context);
+
+// Returns those sentences for the reports in `survey`.
+std::vector<std::string> diagnose_replica_survey(const ReplicaSurvey& survey);
 
 // Appends those sentences to the message of `error`. Works also after the deadline of `context`.
 Task<Error> add_quorum_diagnosis(Context context, Error error);

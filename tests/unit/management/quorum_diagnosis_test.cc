@@ -6,6 +6,7 @@
 #include "management/status.h"
 #include "management/volumes.h"
 #include "protocol/shard_methods.h"
+#include "raft/configuration.h"
 #include "raft/options.h"
 #include "unit/management/cluster_fixture.h"
 
@@ -95,6 +96,45 @@ TEST_F(QuorumDiagnosisTest, NodesLostInAPowerLossNeedTheOnePrintedCommand) {
   EXPECT_EQ(run(get_status).health, Health::kDegraded);
   restart_nodes({0});
   expect_healthy_cluster(1);
+}
+
+// Of 7 members, 0 and 1 have blank disks, and 5 and 6 are replacements that may complete a
+// majority. Member 2 has an empty log if it has abandoned a fork.
+ReplicaSurvey make_survey_with_replacements(bool has_abandoned_fork) {
+  raft::proto::ReplicaReport member_report;
+  member_report.set_last_index(10);
+  member_report.set_last_term(1);
+  member_report.set_configuration_index(5);
+  member_report.set_is_recovering(true);
+  for (uint64_t index = 0; index < 7; ++index) {
+    const std::string address = fmt::format("metadata-{}:7000", index);
+    *member_report.mutable_configuration()->add_members() =
+        index < 5 ? raft::make_member(address, index + 1, raft::proto::ROLE_VOTER)
+                  : raft::make_member(address, 0, raft::proto::ROLE_REPLACEMENT);
+    if (index < 5) {
+      *member_report.add_recovery_members() = *member_report.configuration().members().rbegin();
+    }
+  }
+  ReplicaSurvey survey;
+  for (uint64_t index = 0; index < 7; ++index) {
+    raft::proto::HostReport host;
+    raft::proto::ReplicaReport& replica = *host.add_replicas();
+    replica.set_configuration_index(0);
+    replica.set_is_recovering(true);
+    if (index > 2 || (index == 2 && !has_abandoned_fork)) {
+      replica = member_report;
+    }
+    replica.mutable_hard_state()->set_replica_id(index < 2 ? index + 100 : index + 1);
+    survey.hosts.emplace(fmt::format("metadata-{}:7000", index), std::move(host));
+  }
+  return survey;
+}
+
+TEST(SurveyDiagnosisTest, ReplacementsCompleteNoMajorityBesideAVoterWithAnEmptyLog) {
+  EXPECT_THAT(diagnose_replica_survey(make_survey_with_replacements(/*has_abandoned_fork=*/false)),
+              ElementsAre(HasSubstr("declare-lost")));
+  EXPECT_THAT(diagnose_replica_survey(make_survey_with_replacements(/*has_abandoned_fork=*/true)),
+              ElementsAre(HasSubstr("force-quorum")));
 }
 
 TEST_F(QuorumDiagnosisTest, NamesAMajorityOfBlankDisks) {

@@ -13,3 +13,6 @@ shard 1 into shard 4194305, which nobody could ask. 5312838 names no unknown sha
 data of rolled-back metadata. A checksum of the present name would change the record's format. `SalvageCorrectsABitFlipInTheShardOfARepairedFragment` shows it.
 
 Seed 5313963 (`ENOSPC`) shows no bug: both workers had been stopped for 20 s and the cluster group had no quorum, while writes went on into disks of 16 MiB.
+
+**Tried and discarded.** Clearing the highest bit of a shard above `kMaxShardCount` corrected 22 of the 96 single flips in a repaired fragment's shard and session. The others give plausible names,
+and no checksum confirms the correction, so the leak would have remained.

@@ -24,3 +24,6 @@ blocks, and would occupy the workers with jobs that cannot finish.
 **Cost.** While a loss lasts, its measurements may take a third of one job slot. With the usual pauses of 50 times a job, clearing took up to 134 s on a
 loaded machine. One copy for each dependent. If they do not all fit in half of the free space, none starts, and the loss stays reported. Dropping the lost
 entries from the hidden version would need no copy, but a stored marker, and a proof from every shard that no child shows them.
+
+**Tried and discarded.** Starting each copy that fits by itself ended the loss in the expected failure of `known_issues/test_space.py`, but its 200 copies took the writable space
+from 235 to 36 MiB within a minute. With more clones, that rule would use up the guests' space and leave the loss reported all the same.

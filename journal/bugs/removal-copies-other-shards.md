@@ -4,7 +4,11 @@
 
 **Cause.** A moved clone inherits from its former map, and a flattening copies from all ancestors. The admission of the removal counts these copies.
 
-**Open, not tried.** A partial flattening could stop at the image, but its base must be in the map's own shard. Another base needs the former map's pin to be handed over between three shards,
-and through their recoveries. Handing it over at the move, as for a map that an earlier move has created, would cover only clones without any write.
+**Open.** A partial flattening could stop at the image, but its base must be in the map's own shard. Another base needs the former map's pin to be handed over between three shards,
+and through their recoveries.
+
+**Tried and discarded.** `can_transfer_pin` handed a clone's pin over at the move, as it does for a map that an earlier move has created. Four unwritten clones of a 4 MiB image then stayed empty,
+but with one written block each they took 16 MiB again. It also looks unsafe, though no test showed that: a recovery renames only the pins of moves (`rename_move_pin`), so the clone and
+its recovered copy would share one pin, and the deletion of either would release the image.
 
 **Test.** `known_issues/test_removal_copies_other_shard.py`.

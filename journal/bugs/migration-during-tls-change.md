@@ -10,6 +10,11 @@
 
 **Test.** `test_guest_that_migrates_during_the_change_to_tls_follows_it`.
 
+## Open: a client of `relay add` or OpenStack
+
+Such a client never has `can_fail_over`, so it still hangs. An open of a new URI at the attachment's gateway moves the volume to the group with TLS, and ends the hang.
+`known_issues/test_uri_of_holder.py` shows both.
+
 ## Open: a snapshot's URI
 
 `attach_snapshots` passes no holder to `select_uri_gateway`, because `SnapshotInfo` has none. Its URI can thus name a gateway that cannot forward to the holder.

@@ -1,17 +1,19 @@
-"""A direct owner whose URI names the holder, because the attachment's gateway requires TLS."""
+"""A client whose URI names the holder, because the attachment's gateway requires TLS."""
 
 import pytest
 
 from harness.client import Client
-from harness.cluster import MIB, Cluster
+from harness.cluster import Cluster
 from harness.known_issue import check_promise, expect_failure
-from harness.scenarios import SMALL_CLUSTER, can_read, reconfigure_nodes
-from harness.waiting import wait_until
+from harness.scenarios import SMALL_CLUSTER, can_read, try_write
+from harness.waiting import TIMEOUT_SECONDS, wait_until
 from known_issues.test_gateway_of_uri import wait_until_down
+from known_issues.test_guest_failover import make_relay_uri
 from test_default_failover import check_guest_is_served_by, start_guest
 from test_hypervisor_settings import attach_through_relay
+from test_uri_gateway import add_relay, enable_tls
 
-READ_TIMEOUT_SECONDS = 5
+REQUEST_TIMEOUT_SECONDS = 5
 
 
 @pytest.fixture
@@ -21,10 +23,7 @@ def cluster(start_cluster, relay_directory):
 
 def attach_at_holder(cluster: Cluster, guest: Client) -> str:
     """Enables TLS at gateway-0, closes `guest`, and returns a plaintext URI of gateway-1."""
-    reconfigure_nodes(cluster, "gateway-0", nbd_tls="required")
-    cluster.run("volume", "create", "probe", "--size", MIB)
-    wait_until(lambda: cluster.attach("probe", "--force", "--gateway", "gateway-0")
-               .startswith("nbds:"), "gateway-0 requires TLS")
+    enable_tls(cluster, "gateway-0")
     check_guest_is_served_by(cluster, guest, "gateway-1")
     uri = cluster.attach("vm")
     assert uri.startswith(f"nbd://{cluster.get_nodes()['gateway-1']['host']}:")
@@ -47,7 +46,7 @@ def test_uri_survives_a_restart_of_its_gateway_beside_a_relay(cluster, relay_dir
     cluster.run("node", "wait", "gateway-1")
 
     assert reader.read(0, 5) == b"owner"
-    check_promise(can_read(uri, READ_TIMEOUT_SECONDS), "the owner's URI is refused")
+    check_promise(can_read(uri, REQUEST_TIMEOUT_SECONDS), "the owner's URI is refused")
 
 
 @expect_failure("the guard checks only the attachment's gateway", is_strict=True)
@@ -60,3 +59,24 @@ def test_gateway_of_a_direct_owner_is_not_removed(cluster, relay_directory):
     result = cluster.run("node", "remove", "gateway-1", expected_status=None)
 
     check_promise(result.returncode != 0, "the gateway in the owner's URI has been removed")
+
+
+@expect_failure("the cluster does not know that the client has a relay", is_strict=True)
+def test_client_of_relay_add_follows_the_change_to_tls(cluster, relay_directory):
+    source = start_guest(cluster, relay_directory)
+    enable_tls(cluster, "gateway-0")
+    check_guest_is_served_by(cluster, source, "gateway-1")
+    settings = add_relay(cluster.attach("vm"),
+                         f"--authority={cluster.directory}/credentials/authority.crt").stdout
+    destination = Client(make_relay_uri(settings))
+    source.disconnect()
+    check_guest_is_served_by(cluster, destination, "gateway-1")
+    cluster.run("volume", "detach", "vm", "--client", 0)
+    wait_until(lambda: len(cluster.run_json("relay", "list")) == 1, "the source's relay ends")
+
+    enable_tls(cluster, "gateway-1")
+
+    outcome = try_write(destination, REQUEST_TIMEOUT_SECONDS)
+    assert can_read(attach_through_relay(cluster, "vm", "--read-only"), TIMEOUT_SECONDS)
+    assert try_write(destination, TIMEOUT_SECONDS) == "ok"
+    check_promise(outcome == "ok", f"the guest's write ends with {outcome}")

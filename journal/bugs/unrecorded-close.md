@@ -29,4 +29,4 @@ A proxy between two gateways may turn a reset into a close. The holder learns of
 has exited by the time of its close. The record remained after 17 of 60 kills. The new relay then inherits it, and releases instance 0, as a run with such a record confirmed.
 The test now pauses the relay during the kill, and its mark is strict.
 
-**Tests.** `test_guest_waits_until_a_forwarded_waiter_has_closed`, which also stops the forwarder. `known_issues/test_unseen_close.py` shows cases 1 and 2, and asserts that the handover completes each write.
+**Tests.** `test_guest_waits_until_a_forwarded_waiter_has_closed`, which also stops the forwarder. `known_issues/test_unseen_close.py` shows cases 1 and 2 and the reset, and asserts that the handover completes each write.

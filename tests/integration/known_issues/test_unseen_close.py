@@ -1,6 +1,9 @@
 """A relay's guest waits for an instance whose close the holder has not recorded."""
 
 import json
+import os
+import socket
+import struct
 
 import pytest
 
@@ -12,6 +15,7 @@ from harness.relay import (QemuIo, attach_for_qemu, begin_write, get_relay, has_
 from harness.releases import run_release
 from harness.scenarios import SMALL_CLUSTER
 from harness.waiting import wait_until
+from test_default_failover import check_guest_is_served_by, start_guest
 from test_owner_without_relay import add_relay
 from test_relay_upgrade import upgrade_cluster
 
@@ -68,3 +72,21 @@ def test_handover_precedes_the_guest_with_the_uri_of_a_dead_owner(start_cluster)
 
     with run_guest(add_relay(uri)) as guest:
         check_write_needs_no_handover(cluster, guest, client=0)
+
+
+@expect_failure("a forwarded waiter's reset looks like the exit of its forwarder", is_strict=True)
+def test_guest_migrates_after_the_reset_of_a_forwarded_waiter(start_cluster, relay_directory):
+    cluster = start_cluster(**SMALL_CLUSTER | {"gateways": 2})
+    source = start_guest(cluster, relay_directory)
+    cluster.run("volume", "move", "vm", "--gateway", "gateway-1")
+    check_guest_is_served_by(cluster, source, "gateway-1")
+    waiter = Client(cluster.attach("vm"))
+    waiter.begin_write(0, b"waiter")
+    wait_until(lambda: cluster.get_clients("vm")[1]["is_waiting"], "the direct client waits")
+    with socket.socket(fileno=os.dup(waiter.handle.aio_get_fd())) as connection:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    del waiter
+
+    with run_guest(attach_for_qemu(cluster)) as destination:
+        source.disconnect()
+        check_write_needs_no_handover(cluster, destination, client=2)

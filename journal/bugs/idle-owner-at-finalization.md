@@ -10,6 +10,10 @@ host with its URI wrote at once, and the owner's connection was closed at its ne
 
 **Fix.** Without a writing connection, the gateway stores the address of the owner's open connections, if they all have the same one.
 
+**Cost.** A model found that the fix stores the wrong address if the owner has not reconnected, and only another host with its URI is connected. The owner's writes then wait
+until that host closes, or until a handover, and a write of that host fences it. The gateway sees the same as in the bug: one host is connected, and another writes.
+The fix stays, because a wait is safer than a duplicate's write.
+
 **What remains.** An owner that has no connection at the finalization, or shares its URI with a connected host, gets its address only from its next write.
 Storing the address of the first later connection was considered and rejected: QEMU reconnects only at its next request, so that connection may be a migration's
 destination or a tool. The owner would then wait for it, and be fenced by its write. Release 0.4.0 has stored nothing that tells them apart.

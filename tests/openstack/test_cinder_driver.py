@@ -322,3 +322,22 @@ def test_burst_of_calls_survives_the_loss_of_an_api_server(cinder: CinderService
         list(results)
     cluster.start_nodes("metadata-0")
     assert {volume.name for volume in volumes} <= list_volume_names(cluster)
+
+
+@pytest.mark.parametrize(("status", "migration_status", "is_revoked"), [
+    ("reserved", None, True), ("uploading", None, False), ("reserved", "migrating", False)])
+def test_attach_revokes_a_client_of_cinder_unless_it_copies_the_volume(
+        cinder: CinderService, cluster: Cluster, status: str, migration_status: str | None,
+        is_revoked: bool) -> None:
+    """Its device would become the owner when the instance closes the volume."""
+    volume = cinder.create_volume()
+    connector = volume_utils.brick_get_connector_properties()
+    cinder.manager.initialize_connection(cinder.context, volume, connector)
+    volume.update({"status": status, "migration_status": migration_status})
+    volume.save()
+
+    cinder.attach_volume(volume, "compute-0")
+
+    service_hosts = [] if is_revoked else [f"{connector['host']}/cinder"]
+    assert [client["host"] for client in get_info(cluster, volume)["clients"]] == [
+        *service_hosts, "compute-0"]

@@ -88,6 +88,16 @@ def get_client_host(connector: Properties) -> str:
     return f"{connector['host']}{suffix}"
 
 
+def may_be_copying(volume: objects.Volume) -> bool:
+    """Whether Cinder may use a connection of its own, as for a backup, an image or a migration."""
+    return (volume.status not in ("available", "reserved", "attaching", "in-use")
+            or volume.migration_status not in (None, "none", "success", "error"))
+
+
+def is_service_host(host: str) -> bool:
+    return host.endswith(SERVICE_HOST_SUFFIX)
+
+
 def count_attachments(volume: objects.Volume, host: str) -> int:
     return sum(1 for attachment in volume.volume_attachment
                if attachment.connector and attachment.connector.get("host") == host)
@@ -227,7 +237,7 @@ class CalderaDriver(driver.CloneableImageVD, driver.BaseVD):
     def _revoke_idle_clients(self, volume: objects.Volume) -> None:
         """A service that fails during a connection leaves a client. Cinder deletes or reverts no
         volume that it copies, so this revokes its own clients, and refuses any other writer."""
-        self._revoke_clients(volume, lambda host: host.endswith(SERVICE_HOST_SUFFIX))
+        self._revoke_clients(volume, is_service_host)
         self._call_api("POST", f"/volumes/{volume.name}/detach")
 
     def retype(self, context: Any, volume: objects.Volume, new_type: Any, diff: Properties,
@@ -267,6 +277,9 @@ class CalderaDriver(driver.CloneableImageVD, driver.BaseVD):
         """Each call makes a client. OpenStack's logs mask a key that ends in "secret"."""
         self.validate_connector(connector)
         self._apply_volume_type(volume, volume.volume_type_id)
+        # The device of a failed service would become the owner when an instance closes the volume.
+        if not is_service_host(get_client_host(connector)) and not may_be_copying(volume):
+            self._revoke_clients(volume, is_service_host)
         attachment = self._call_api("POST", f"/volumes/{volume.name}/attach",
                                     host=get_client_host(connector),
                                     read_only=connector.get("mode") == "ro",

@@ -24,7 +24,6 @@ Suspicions that models had while they tested or fixed the system. None has a tes
   A simulation with 1,152 storage nodes, 60 shards and 8 workers closed no session when two leaders and a rack lost power, nor with the workers' packets delayed by 1.2 and 2 s.
   Two real workers without jobs kept their sessions through over 30 elections beside [7,200 stub nodes](bugs/busy-leader-counts-as-slow.md). The remaining suspects are overloaded
   machines of the workers, and the [unused sessions](cluster-failover.md#204-sessions-of-workers-were-closed-after-add-shards) that a repeated `OpenSession` leaves.
-- After `cinder-volume` fails in a forced upload of a volume that is in use, [its device](bugs/leftover-cinder-client.md) may become the owner at the instance's hard reboot.
 - A repeated `os-terminate_connection` looks like `os-force_detach`, and may revoke the client of an instance on that host. If a host's two attachments are deleted concurrently, neither may revoke its clients.
 - A forwarder resets its connection to the holder once the client has closed, so a paused holder may lose the `DISC` that releases the lock.
 - While only some gateways require TLS, an outage of a shard fails every address of a relay once, so the relay may move the volume to the group with TLS.

@@ -10,6 +10,6 @@
 
 **Cost.** One more API request for each attach.
 
-**What remains.** After a failed upload of a volume that is in use (`--force`), no attach precedes the instance's hard reboot. This was derived from the code. Run `volume detach --client` for the service's client.
+**What remains.** After a failed upload of a volume that is in use (`--force`), no attach precedes the instance's hard reboot. A model reproduced that hang, with a relay's guest in place of each device. Run `volume detach --client` for the service's client.
 
-**Test.** `test_attach_revokes_a_client_of_cinder_unless_it_copies_the_volume`.
+**Test.** `test_attach_revokes_a_client_of_cinder_unless_it_copies_the_volume`. `test_failed_upload_of_an_attached_volume_leaves_no_writable_client` shows what remains.

@@ -15,6 +15,7 @@ from oslo_utils import strutils
 from cinder_service import POOL, CinderService
 from harness.client import Client, expect_nbd_error
 from harness.cluster import GIB, MIB, Cluster
+from harness.known_issue import check_promise, expect_failure
 from harness.waiting import wait_until
 
 
@@ -341,3 +342,21 @@ def test_attach_revokes_a_client_of_cinder_unless_it_copies_the_volume(
     service_hosts = [] if is_revoked else [f"{connector['host']}/cinder"]
     assert [client["host"] for client in get_info(cluster, volume)["clients"]] == [
         *service_hosts, "compute-0"]
+
+
+@expect_failure("Cinder's cleanup of an upload does not call the driver", is_strict=True)
+def test_failed_upload_of_an_attached_volume_leaves_no_writable_client(cinder: CinderService,
+                                                                       cluster: Cluster) -> None:
+    """Its device would become the owner at the instance's hard reboot, which needs no attach."""
+    volume = cinder.create_volume()
+    cinder.attach_volume(volume, "compute-0")
+    volume.status = "uploading"
+    volume.save()
+    cinder.manager.initialize_connection(cinder.context, volume,
+                                         volume_utils.brick_get_connector_properties())
+
+    cinder.manager._do_cleanup(cinder.context, volume)
+
+    hosts = [client["host"] for client in get_info(cluster, volume)["clients"]
+             if not client["is_read_only"]]
+    check_promise(hosts == ["compute-0"], f"the writable clients are those of {hosts}")

@@ -15,6 +15,13 @@
 Such a client never has `can_fail_over`, so it still hangs. An open of a new URI at the attachment's gateway moves the volume to the group with TLS, and ends the hang.
 `known_issues/test_uri_of_holder.py` shows both.
 
+## Open: a restart of the plaintext gateway
+
+A model found that the destination still hangs if that gateway is down for 9 s before its change. The source's relay has no guest, and
+[its revocation query](takeover-by-idle-relay.md) opens the volume with TLS at the attachment's gateway, even after its client has been revoked.
+The destination's relay knows only the plaintext gateway, which cannot forward to that holder. Its writes continue once that gateway requires TLS too.
+Without the source's relay, they continue after the restart. No fix was attempted. `known_issues/test_restart_during_tls_change.py` shows it.
+
 ## Open: a snapshot's URI
 
 `attach_snapshots` passes no holder to `select_uri_gateway`, because `SnapshotInfo` has none. Its URI can thus name a gateway that cannot forward to the holder.

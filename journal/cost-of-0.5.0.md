@@ -1,0 +1,45 @@
+# The cost of 0.5.0
+
+What the fixes cost against release 0.4.0 (f1437d60). Each comparison is three alternating runs on an otherwise idle VM with 32 vCPUs and one virtual disk.
+
+## fio
+
+At db9b884c, with the command of [the manual](../docs/performance.md#against-ceph). Ceph 16.2 with 8+3 ran after each run of 0.4.0, and the raw disk after each of 0.5.0.
+The 1 MiB write job is left out: in a first attempt, it and the raw disk both got about 430 MiB/s, the disk's [sustained limit](slow-disks.md), so the order of the systems decides it.
+That attempt's later runs failed, because a timeout had left its clusters running.
+
+| Job | 0.4.0 | 0.5.0 | Ceph | Raw disk |
+|---|---|---|---|---|
+| 70/30 Zipf 4 KiB, ops/s | 56,244, 53,930, 52,020 | 56,030, 53,497, 55,755 | 3,441, 4,045, 3,928 | 72,004, 79,758, 58,243 |
+| Its server CPU for each operation, µs | 85.9, 92.1, 92.6 | 87.3, 94.0, 88.0 | 6,584, 5,792, 5,946 | |
+| Uniform 4 KiB writes, ops/s | 43,230, 44,739, 42,055 | 46,978, 43,285, 42,418 | 3,133, 3,229, 3,501 | 54,808, 67,601, 59,575 |
+| Their disk bytes for each user byte | 3.01, 3.00, 3.02 | 2.96, 3.02, 2.98 | 30.2, 30.1, 29.2 | 1.02, 1.02, 1.03 |
+| Their network bytes | 3.68, 3.71, 3.66 | 3.70, 3.69, 3.64 | 27.6, 27.5, 27.5 | |
+| 4 KiB write, QD1, p50, ms | 2.51, 2.51, 2.47 | 2.51, 2.38, 2.38 | 5.41, 5.60, 5.60 | 0.127, 0.131, 0.130 |
+| 4 KiB read, QD1, p50, ms | 0.322, 0.309, 0.514 | 0.317, 0.297, 0.297 | 1.30, 1.48, 1.43 | 0.053, 0.055, 0.053 |
+| 4 KiB reads, ops/s | 67,949, 73,261, 69,390 | 69,232, 67,090, 72,117 | 12,001, 9,805, 10,030 | 159,792, 147,899, 146,261 |
+| 1 MiB reads, MiB/s | 2,575, 2,670, 2,447 | 2,551, 2,472, 2,686 | 1,762, 1,853, 1,935 | 2,197, 2,155, 2,281 |
+| One volume, QD16, writes/s | 4,217, 4,690, 4,340 | 4,796, 4,209, 4,749 | 1,066, 883, 1,094 | 42,835, 41,397, 38,037 |
+| One volume, QD128, writes/s | 27,253, 26,014, 23,603 | 28,266, 26,188, 26,622 | 2,028, 2,354, 2,667 | 107,123, 91,388, 63,725 |
+| Longest request, storage node killed, ms | 40, 33, 42 | 38, 44, 28 | 1,965, 2,296, 2,296 | |
+| Longest request, storage node paused, ms | 17, 14, 20 | 26, 16, 18 | 23,707, 23,583, 24,323 | |
+
+The ranges of the two releases overlap in every row, so these jobs show neither a cost nor a gain. The vCPUs waited for the host's for 24, 62 and 29 s in
+the runs of 0.4.0 and Ceph, and for 43, 1 and 1 s in the others.
+
+## Faults
+
+In the same runs, with the command of [the manual](../docs/performance.md#under-faults). Each cell has the write p99 and the longest write in ms.
+
+| Fault | 0.4.0 | 0.5.0 |
+|---|---|---|
+| None | 105/137, 82/129, 11/15 | 14/21, 109/150, 12/18 |
+| Storage node killed | 157/211, 54/81, 32/44 | 18/26, 13/17, 166/233 |
+| Storage node paused | 136/166, 51/101, 35/60 | 34/53, 12/18, 25/36 |
+| Slow storage node | 15/23, 12/17, 14/21 | 29/41, 12/18, 12/19 |
+| Leader killed | 15/41, 13/54, 16/65 | 17/65, 14/61, 12/50 |
+| Leader paused | 153/211, 151/210, 143/203 | 134/192, 138/199, 125/185 |
+| Slow leader | 220/265, 155/200, 187/219 | 149/200, 233/282, 247/311 |
+| Three storage nodes killed | 14/27, 12/25, 13/29 | 18/36, 13/19, 13/26 |
+
+The first three phases are noisy in both releases, also without a fault. They follow the prefill, so the disk's limit is the suspect, which was not checked.

@@ -123,13 +123,16 @@ Task<Status> VolumeOperator::verify_progress() {
   CO_RETURN_IF_ERROR(co_await management::wait_until_flattened(context, {name_}));
   CO_ASSIGN_OR_RETURN(auto volume, co_await management::get_volume_info(context, name_));
   // The flattening of a moved volume ends at its own snapshots, so a second one must follow. The
-  // removal of a shard may still move the volume.
-  for (bool may_inherit = is_flattening_requested_ && context_.options.moves_volumes; may_inherit;
-       may_inherit = volume.has_earlier_maps) {
+  // removal of a shard may still move the volume, and then starts only the first one.
+  for (bool may_inherit = is_flattening_requested_ && context_.options.moves_volumes;
+       may_inherit;) {
+    const ShardId previous_shard = volume.shard;
     CO_RETURN_IF_ERROR(co_await management::complete_flattening(context, {name_}));
     CO_RETURN_IF_ERROR(co_await management::start_flattening(context, {name_}));
     CO_RETURN_IF_ERROR(co_await management::wait_until_flattened(context, {name_}));
     CO_ASSIGN_OR_RETURN(volume, co_await management::get_volume_info(context, name_));
+    may_inherit =
+        volume.has_earlier_maps || (volume.shard != previous_shard && volume.chain_depth != 0);
   }
   if (is_flattening_requested_ && volume.chain_depth != 0) {
     co_return make_error(ErrorCode::kCorrupt, "chain_depth={} after flattening",

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <set>
+#include <utility>
 
 #include "base/duration_histogram.h"
 #include "base/log.h"
@@ -13,6 +15,7 @@
 #include "chunk/fragment_mask.h"
 #include "chunk/fragment_verification.h"
 #include "chunk/storage_link_monitor.h"
+#include "protocol/reachability_methods.h"
 #include "protocol/shard_methods.h"
 #include "protocol/usage_methods.h"
 #include "runtime/semaphore.h"
@@ -100,6 +103,8 @@ class Worker final : public JobExecutor {
     Semaphore::Permit flatten_slot;
     if (job.has_flatten()) {
       flatten_slot = co_await flatten_slots_.acquire();
+      // Otherwise each queued flattening would time out in turn, while the others stay claimed.
+      CO_RETURN_IF_ERROR(check_storage_links());
     }
     // Several shards may answer polls for the same free slot, so a job may still have to wait.
     const uint32_t unit_count =
@@ -134,6 +139,23 @@ class Worker final : public JobExecutor {
     co_return make_error(ErrorCode::kUnsupported, "job {} has an unknown kind", job.id());
   }
 
+  // Fails if cut links leave this worker too few storage nodes to read any stripe.
+  Status check_storage_links() const {
+    const std::vector<NodeId> report = links_.value().list_unreachable_nodes();
+    const std::set<NodeId> unreachable_nodes(
+        report.begin(), std::ranges::find(report, NodeId(kCompleteLinkReportMarker)));
+    const auto reachable_count =
+        std::ranges::count_if(cluster_.get_storage_nodes(), [&](const auto& entry) {
+          return entry.second.info.is_up() && !unreachable_nodes.contains(entry.first);
+        });
+    if (!unreachable_nodes.empty() && std::cmp_less(reachable_count, kDataFragmentCount)) {
+      return make_error(ErrorCode::kUnavailable,
+                        "this worker reaches {} storage nodes, and a read needs {}",
+                        reachable_count, kDataFragmentCount);
+    }
+    return {};
+  }
+
   Task<Status> flatten_map(Session& session, const proto::FlattenJob& job) {
     constexpr size_t kMaxRecordCount = 65536;  // No job erases the record of a deleted map.
     const std::pair key(session.get_shard(), MapId(job.map()));
@@ -163,7 +185,7 @@ class Worker final : public JobExecutor {
     request.set_role(proto::ServiceHeartbeatRequest::ROLE_WORKER);
     request.set_name(options_.name);
     request.set_rpc_address(options_.rpc_address);
-    StorageLinkMonitor links(cluster_, io_.nodes.get_failure_detector());
+    const StorageLinkMonitor& links = links_.emplace(cluster_, io_.nodes.get_failure_detector());
     co_await cluster_.send_service_heartbeats(std::move(request), options_.heartbeat_interval,
                                               [&links] { return links.list_unreachable_nodes(); });
   }
@@ -242,6 +264,7 @@ class Worker final : public JobExecutor {
   WorkerOptions options_;
   ClusterClient cluster_;
   ObjectIo io_{cluster_};
+  std::optional<StorageLinkMonitor> links_;  // Starts with the heartbeats, before any job.
   Semaphore map_job_units_{uint64_t{options_.max_job_count} * kUnitsPerSlot};
   Semaphore flatten_slots_{divide_round_up(options_.max_job_count, 2U)};
   Semaphore repair_units_{uint64_t{options_.max_repair_count} * kUnitsPerRepairSlot};

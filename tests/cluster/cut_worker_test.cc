@@ -1,5 +1,8 @@
 // One of two workers reaches the metadata nodes, but not every storage node.
 #include "cluster/fault_fixture.h"
+#include "management/flatten.h"
+#include "management/snapshots.h"
+#include "management/volumes.h"
 
 namespace caldera {
 namespace {
@@ -40,6 +43,32 @@ TEST_P(CutWorkerTest, OtherWorkerTakesTheRepairsThatEndOnADownNode) {
   run_for(2min);
 
   EXPECT_EQ(get_status().degraded_chunk_count, 0);
+}
+
+// The worker has one slot for flattenings, and claims all of them before the other one starts.
+TEST_P(CutWorkerTest, OtherWorkerTakesTheQueuedFlatteningsAfterOneTimeout) {
+  simulation::ClusterConfiguration configuration{.worker_count = 2};
+  configuration.worker.max_job_count = 2;
+  configuration.metadata.jobs.max_flatten_job_count = 4;
+  start_with_data(configuration);
+  const management::Context context = cluster->make_context();
+  ASSERT_TRUE(run(management::create_snapshots(context, {{kVolume, "base"}})));
+  const std::vector<std::string> names{"clone-0", "clone-1", "clone-2", "clone-3"};
+  ASSERT_TRUE(run(management::clone_volumes_in_shard(context, {kVolume, "base"}, names, {})));
+  Process& other_worker = get_process(NodeRole::kWorker, 1 - GetParam());
+  other_worker.crash();
+  run_for(10s);
+  for (size_t index = 0; index < configuration.storage_node_count; ++index) {
+    cut_worker_from(index);
+  }
+  ASSERT_TRUE(run(management::start_flattening(context, names)));
+  run_for(5s);
+  other_worker.restart();
+  run_for(45s);
+
+  for (const std::string& name : names) {
+    EXPECT_FALSE(run(management::get_volume_info(context, name)).value().is_flattening) << name;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Workers, CutWorkerTest, testing::Values(0, 1));

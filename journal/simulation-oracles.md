@@ -169,3 +169,19 @@ Eight failed at 203bbba. None lost data or read a wrong value.
 
 Open: two of three metadata nodes can commit on blank substitutes that the third has caught up, while that one is down. The return of
 their own disks then exceeds the fault model, and the group halts. Outside the last round, the run reports that as a failure.
+
+## Seeds from 21,000,001
+
+About 14,000 ran at db9b884c, and five failed. None lost data or read a wrong value.
+
+| Seed | Symptom | Cause |
+|---|---|---|
+| 21000022 | Disaster recovery timed out. | [`status` asked for a useless `declare-lost`](bugs/useless-declare-lost.md). Fixed. |
+| 21002553 | Writes found no space. | 10 of 16 tiny disks were replaced, so [padding met retained sources](bugs/padding-of-small-overwrites.md). A known issue. |
+| 21007883 | Flattenings timed out under lasting faults. | [A worker with cut links kept four of them](bugs/cut-worker-queues-flattenings.md). Fixed. |
+| 21008350 | A `chain_depth` of 2 after flattening. | The oracle was wrong: see below. |
+| 21009935 | Repair timed out under lasting faults. | [Two restart loops kept restarting the repair delay](bugs/repair-delay-beside-two-restart-loops.md). Open. |
+
+The first flattening of a moved volume ends at its own snapshots, so the oracle requests a second one, and repeats both if a shard's removal moves the volume again.
+It detected such a move only by `has_earlier_maps`. In 21008350, the removal's own flattening had cleared that flag 73 ms after the move, before the oracle looked.
+The oracle now also repeats if the shard has changed, and still requires a depth of 0. With that, the seed passes at db9b884c plus 29ffa94c, which alone does not change its result.

@@ -23,6 +23,32 @@ TEST_F(KnownIssueTest, ReadContinuesBehindAnyStalledWrite) {
       EXPECT_TRUE(is_answered(*clients.back(), nbd::Command::kRead, 0, kBlockSize)), "is_answered");
 }
 
+// Each new leader of the cluster group reports the node as up, which restarts `repair_delay`.
+TEST_F(KnownIssueTest, RepairStartsWhileAStorageNodeAndThePreferredLeaderKeepRestarting) {
+  simulation::ClusterConfiguration configuration{.storage_node_count = kFragmentCount + 1};
+  configuration.metadata.cluster.leader_return_delay = 10s;
+  start_with_data(configuration);
+  run_for(15s);
+  Process& preferred_leader = cluster->get_node(find_leader(0)).process;
+  Process& storage_node = find_node_with_data().process;
+  const auto restart_storage_node = [&](int count) {
+    for (int index = 0; index < count; ++index) {
+      storage_node.restart();
+      run_for(1s);
+    }
+  };
+  for (int count = 0; count < 4; ++count) {
+    preferred_leader.crash();
+    restart_storage_node(2);
+    preferred_leader.restart();
+    restart_storage_node(20);
+  }
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_status().degraded_chunk_count, 0), "degraded_chunk_count");
+  restart_storage_node(45);
+  EXPECT_EQ(get_status().degraded_chunk_count, 0);
+}
+
 using GrownClusterKnownIssueTest = management::GrownClusterFixture;
 
 TEST_F(GrownClusterKnownIssueTest, RestartedShardServesWithoutTheClusterGroup) {

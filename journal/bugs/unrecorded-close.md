@@ -25,6 +25,9 @@ In each case, the only running guest's first write waits. `volume handover` to i
 **Limits of case 3.** The lock stays contested if the waiter's host resets the connection, or if its close is behind data that the holder does not read.
 A proxy between two gateways may turn a reset into a close. The holder learns of a client's reset up to 200 ms later than before.
 
+With TLS, a model found the lock contested after 3 of 22 exits of a waiter, and after none of 30 without. The holder ends the connection at the forwarder's `close_notify`,
+and `Transmission::report_close` asks the socket, which may not have received the FIN yet. No fix was attempted. `known_issues/test_close_of_tls_waiter.py` drops the first FIN.
+
 **The pass of case 1.** It did not hang in 1 of 7 runs. A killed process closes its sockets before it becomes a zombie, and a relay of 0.3.0 removes a guest's record only if that
 has exited by the time of its close. The record remained after 17 of 60 kills. The new relay then inherits it, and releases instance 0, as a run with such a record confirmed.
 The test now pauses the relay during the kill, and its mark is strict.

@@ -11,6 +11,9 @@ commit. Its entry also ended the election's [backoff](restart-needs-every-link.m
 **Fix.** The votes take at least one write of the same disks. If they took 300 ms or more, the leader waits for a quorum longer by twice that time, at most 20 s, until a
 commit is fast. Safety does not depend on that timeout.
 
+The first version measured a commit from the previous one, so two commits of old entries, 1 ms apart, counted as fast and the leader stepped down. The test failed
+through that once other changes had altered its schedule. A commit now counts only if it includes an entry that was appended after the previous commit.
+
 **Result.** The first write completed 21 to 25 s after the start in three runs of the reproduction. In the simulator it takes 22, 50 and 95 to 137 s with 0.5, 1 and 2 s for each disk request.
 With 2 s, opening the store takes 44 to 50 s of that.
 

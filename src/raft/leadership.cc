@@ -197,9 +197,12 @@ void Leadership::update_quorum_state(Instant now) {
       const Duration latency = std::min(now - *stall_start_, get_eager_timeout());
       if (has_new_commit) {
         mean_commit_latency_ += (latency - mean_commit_latency_) / kLatencySmoothingFactor;
-        if (now - *stall_start_ < state_.options.heartbeat_interval) {
+        // An entry that was pending at the previous commit has waited since before `stall_start_`.
+        if (index > last_index_at_commit_ &&
+            now - *stall_start_ < state_.options.heartbeat_interval) {
           slow_disk_extension_ = {};
         }
+        last_index_at_commit_ = state_.log.get_last_index();
       }
       stall_start_.reset();
     }

@@ -133,6 +133,7 @@ class Leadership {
   // A follower answers only after its pending writes. After a slow election, the leader waits this
   // much longer for a quorum, until a commit is fast.
   Duration slow_disk_extension_{};
+  uint64_t last_index_at_commit_ = 0;  // The end of the log at the latest commit.
   std::optional<Transfer> transfer_;
 };
 

@@ -171,9 +171,10 @@ bool OwnershipLock::is_uncontended_writer(const Connection& connection) const {
 }
 
 // A handover to the owner's client clears its host, and the next write decides the new one.
+// Without a read lease, such a handover may have finished without this gateway's knowledge.
 bool OwnershipLock::must_store_host(const Connection& connection) const {
-  return !connection.host.empty() && volume_.get_ownership().owner_host.empty() &&
-         volume_.get_description().has_guest_registry();
+  return !connection.host.empty() && volume_.get_description().has_guest_registry() &&
+         (volume_.get_ownership().owner_host.empty() || !volume_.has_read_lease());
 }
 
 Task<Status> OwnershipLock::acquire_ownership(ConnectionPointer connection, bool has_data,

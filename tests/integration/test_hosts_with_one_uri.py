@@ -88,6 +88,21 @@ def test_other_host_waits_for_an_owner_that_has_written_since_its_handover(clust
     owner.write(0, b"third")
 
 
+def test_other_host_waits_for_an_owner_whose_write_overtakes_the_notice_of_its_handover(
+        cluster, uri):
+    owner = HostClient(uri, OWNER_HOST)
+    owner.write(0, b"owner")
+    cluster.pause_nodes("gateway-0")
+    cluster.run("volume", "handover", "vm", "--client", 0)
+    cookie = owner.begin_write(0, b"again")
+    cluster.resume_nodes("gateway-0")
+    assert get_outcome(owner, cookie, TIMEOUT_SECONDS) == "ok"
+
+    begin_waiting_write(cluster, HostClient(uri, OTHER_HOST))
+
+    assert owner.read(0, 5) == b"again"
+
+
 def test_uri_of_a_crashed_owner_writes_on_another_host(cluster, uri):
     HostClient(uri, OWNER_HOST).write(0, b"owner")
     wait_until(lambda: cluster.get_clients("vm")[0]["is_disconnected"], "the close is detected")

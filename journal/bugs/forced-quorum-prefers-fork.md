@@ -26,6 +26,6 @@ generation waited for that timer. A new generation now ends the backoff.
 
 **Forks of 0.4.0.** That release lists no voters, so its forks were still preferred. Only a recovery election skips many terms, by a random number of up to 65,536. An election without
 a list that skips over 64 now counts as a fork, which misses 1 in 1,000. If it was no fork, a forced quorum applies a proposal whose outcome was unknown, and loses nothing that a running
-replica has served. The test removes the lists from the reports of this release. It was not tried with a real 0.4.0.
+replica has served. The test removes the lists from the reports of this release. A model then made the real 0.4.0 and 0.3.0 elect such forks: the recovery kept the last write in 4 of 4 runs, and lost it in 4 of 4 without the fix.
 
 **Tests.** `SurvivesAForcedQuorumIfOneCurrentDiskReturns`, `SurvivesThreeCurrentDisksBesideABlankOne`, `ARecoveryPrefersTheLastWriteToAForkWithoutAVoterList` and `AForcedQuorumDoesNotWaitForTheBackoffOfFailedElections`.

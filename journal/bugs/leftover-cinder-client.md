@@ -1,4 +1,4 @@
-# The device of a failed Cinder service became the owner
+# The device of a failed Cinder service becomes the owner
 
 **Found by** a model that tested the OpenStack driver.
 
@@ -6,10 +6,11 @@
 
 **Cause.** The service's writable device stayed open, and the only open guest becomes the owner when the owner closes the volume.
 
-**Fix.** `initialize_connection` revokes the `HOST/cinder` clients, unless the connection is Cinder's own, or the volume's status shows a copy in progress.
+The same follows a failed upload of a volume that is in use (`--force`). A model reproduced that hang, with a relay's guest in place of each device.
 
-**Cost.** One more API request for each attach.
+**Open.** Run `volume detach --client CLIENT --force` for the service's client.
 
-**What remains.** After a failed upload of a volume that is in use (`--force`), no attach precedes the instance's hard reboot. A model reproduced that hang, with a relay's guest in place of each device. Run `volume detach --client` for the service's client.
+**Failed attempt.** In 02d9581f, `initialize_connection` revoked the `HOST/cinder` clients unless the volume's status showed a copy in progress. It was undone, because it
+[revoked a running image copy](attach-revokes-image-copy.md).
 
-**Test.** `test_attach_revokes_a_client_of_cinder_unless_it_copies_the_volume`. `test_failed_upload_of_an_attached_volume_leaves_no_writable_client` shows what remains.
+**Test.** `test_failed_upload_leaves_no_writable_client`, an expected failure.

@@ -9,4 +9,10 @@ Such calls come from Cinder's older attach API, and from a `cinder-backup` that 
 
 **Fix.** A connection that belongs to no attachment gets the host `HOST/legacy`. The end of such a connector revokes those clients if there are any, and only otherwise counts as a forced detach.
 
-**Test.** `tests/openstack/test_unmarked_connection.py`.
+**The first fix missed Nova's ordinary attach,** as another model found. It recognized an attachment by the connector's `mode`, which Cinder omits if the attachment was created without a connector
+or a mode. Such an instance got `HOST/legacy` too, and was still revoked. The tests hid that, because they always set a mode. The driver now also recognizes `mountpoint`, which Nova adds
+to the connector of an attachment, and never to that of `os-initialize_connection`.
+
+**What remains.** An attachment that gets neither key, from a caller other than Nova, shares `HOST/legacy` with the host's connections of `os-initialize_connection`. The end of one revokes both.
+
+**Test.** `tests/openstack/test_unmarked_connection.py`. The tests now attach through Cinder's volume API, with Nova's calls.

@@ -1,4 +1,4 @@
-"""Cinder's volume manager in this process, with SQLite, and without a message broker or an API."""
+"""Cinder's volume manager in this process, with SQLite, and without a message broker or HTTP."""
 
 import uuid
 from pathlib import Path
@@ -11,7 +11,7 @@ objects.register_all()  # Before the modules that name the objects.
 from cinder import context, coordination, db, quota, rpc  # noqa: E402
 from cinder.common import config  # noqa: E402
 from cinder.db import migration  # noqa: E402
-from cinder.volume import manager, qos_specs, volume_types  # noqa: E402
+from cinder.volume import api, manager, qos_specs, volume_types  # noqa: E402
 
 CONFIGURATION = """
 [DEFAULT]
@@ -70,6 +70,8 @@ class CinderService:
         service.create()
         self.manager.init_host(service_id=service.id)
         assert self.manager.driver.initialized
+        self.api = api.API()
+        self.api.volume_rpcapi = self.manager
 
     def create_volume_type(self, **qos: str) -> str:
         type_id = volume_types.create(self.context, str(uuid.uuid4()))["id"]
@@ -106,14 +108,23 @@ class CinderService:
             self.manager.extend_volume(self.context, volume, size,
                                        quota.QUOTAS.reserve(self.context, gigabytes=1))
 
-    def attach_volume(self, volume: objects.Volume, host: str, mode: str = "rw") -> dict[str, Any]:
-        """Returns the connection information."""
-        attachment = objects.VolumeAttachment(self.context, volume_id=volume.id, attach_mode=mode,
-                                              attach_status="reserved",
-                                              instance_uuid=str(uuid.uuid4()))
-        attachment.create()
-        return self.manager.attachment_update(
-            self.context, volume, {"host": host, "mountpoint": "/dev/vdb"}, attachment.id)
+    def attach_volume(self, volume: objects.Volume, host: str,
+                      mode: str = "null") -> dict[str, Any]:
+        """Makes Nova's calls, which name no mode, and returns the connection information. A further
+        attachment is that of a live migration, which Nova creates with its connector."""
+        connector = {"host": host, "mountpoint": "/dev/vdb"}
+        volume.refresh()
+        if volume.volume_attachment:
+            attachment = self.api.attachment_create(
+                self.context, volume, volume.volume_attachment[0].instance_uuid, connector, mode)
+        else:
+            attachment = self.api.attachment_create(self.context, volume, str(uuid.uuid4()),
+                                                    attach_mode=mode)
+            self.api.attachment_update(self.context, attachment, connector)
+        db.volume_attachment_update(self.context, attachment.id, {"attach_status": "attached"})
+        db.volume_update(self.context, volume.id, {"status": "in-use", "attach_status": "attached"})
+        volume.refresh()
+        return attachment.connection_info
 
     def detach_volume(self, volume: objects.Volume, connection: dict[str, Any]) -> None:
         volume.refresh()

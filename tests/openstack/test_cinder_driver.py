@@ -325,37 +325,39 @@ def test_burst_of_calls_survives_the_loss_of_an_api_server(cinder: CinderService
     assert {volume.name for volume in volumes} <= list_volume_names(cluster)
 
 
-@pytest.mark.parametrize(("status", "migration_status", "is_revoked"), [
-    ("reserved", None, True), ("uploading", None, False), ("reserved", "migrating", False)])
-def test_attach_revokes_a_client_of_cinder_unless_it_copies_the_volume(
-        cinder: CinderService, cluster: Cluster, status: str, migration_status: str | None,
-        is_revoked: bool) -> None:
-    """Its device would become the owner when the instance closes the volume."""
+@pytest.mark.parametrize("has_written", [True, False])
+def test_attach_keeps_the_client_of_an_image_copy(cinder: CinderService, has_written: bool) -> None:
+    """Cinder's reservation overwrites the status `downloading`."""
     volume = cinder.create_volume()
-    connector = volume_utils.brick_get_connector_properties()
-    cinder.manager.initialize_connection(cinder.context, volume, connector)
-    volume.update({"status": status, "migration_status": migration_status})
+    volume.status = "downloading"
     volume.save()
+    connection = cinder.manager.initialize_connection(cinder.context, volume,
+                                                      get_service_connector("controller"))
+    device = Client(connection["data"]["uri_secret"])
+    if has_written:
+        device.write(0, b"first part")
 
     cinder.attach_volume(volume, "compute-0")
 
-    service_hosts = [] if is_revoked else [f"{connector['host']}/cinder"]
-    assert [client["host"] for client in get_info(cluster, volume)["clients"]] == [
-        *service_hosts, "compute-0"]
+    device.write(MIB, b"last part")
 
 
 @expect_failure("Cinder's cleanup of an upload does not call the driver", is_strict=True)
-def test_failed_upload_of_an_attached_volume_leaves_no_writable_client(cinder: CinderService,
-                                                                       cluster: Cluster) -> None:
-    """Its device would become the owner at the instance's hard reboot, which needs no attach."""
+@pytest.mark.parametrize("is_attached", [True, False])
+def test_failed_upload_leaves_no_writable_client(cinder: CinderService, cluster: Cluster,
+                                                 is_attached: bool) -> None:
+    """Its device would become the owner at the instance's hard reboot."""
     volume = cinder.create_volume()
-    cinder.attach_volume(volume, "compute-0")
+    if is_attached:
+        cinder.attach_volume(volume, "compute-0")
     volume.status = "uploading"
     volume.save()
     cinder.manager.initialize_connection(cinder.context, volume,
                                          volume_utils.brick_get_connector_properties())
 
     cinder.manager._do_cleanup(cinder.context, volume)
+    if not is_attached:
+        cinder.attach_volume(volume, "compute-0")
 
     hosts = [client["host"] for client in get_info(cluster, volume)["clients"]
              if not client["is_read_only"]]

@@ -82,20 +82,11 @@ def load_limits(volume_type_id: str | None) -> dict[str, int]:
 
 def get_client_host(connector: Properties) -> str:
     """Keeps the clients of a host's attachments apart from those of Cinder's own connections, and
-    of os-initialize_connection. Cinder adds `mode` only to the connector of an attachment."""
-    suffix = ("" if "mode" in connector
+    of os-initialize_connection. Only the connector of an attachment has `mountpoint`, from Nova,
+    or `mode`, which Cinder adds unless the attachment was created without a connector or a mode."""
+    suffix = ("" if "mountpoint" in connector or "mode" in connector
               else SERVICE_HOST_SUFFIX if connector.get(SERVICE_KEY) else LEGACY_HOST_SUFFIX)
     return f"{connector['host']}{suffix}"
-
-
-def may_be_copying(volume: objects.Volume) -> bool:
-    """Whether Cinder may use a connection of its own, as for a backup, an image or a migration."""
-    return (volume.status not in ("available", "reserved", "attaching", "in-use")
-            or volume.migration_status not in (None, "none", "success", "error"))
-
-
-def is_service_host(host: str) -> bool:
-    return host.endswith(SERVICE_HOST_SUFFIX)
 
 
 def count_attachments(volume: objects.Volume, host: str) -> int:
@@ -237,7 +228,7 @@ class CalderaDriver(driver.CloneableImageVD, driver.BaseVD):
     def _revoke_idle_clients(self, volume: objects.Volume) -> None:
         """A service that fails during a connection leaves a client. Cinder deletes or reverts no
         volume that it copies, so this revokes its own clients, and refuses any other writer."""
-        self._revoke_clients(volume, is_service_host)
+        self._revoke_clients(volume, lambda host: host.endswith(SERVICE_HOST_SUFFIX))
         self._call_api("POST", f"/volumes/{volume.name}/detach")
 
     def retype(self, context: Any, volume: objects.Volume, new_type: Any, diff: Properties,
@@ -277,9 +268,6 @@ class CalderaDriver(driver.CloneableImageVD, driver.BaseVD):
         """Each call makes a client. OpenStack's logs mask a key that ends in "secret"."""
         self.validate_connector(connector)
         self._apply_volume_type(volume, volume.volume_type_id)
-        # The device of a failed service would become the owner when an instance closes the volume.
-        if not is_service_host(get_client_host(connector)) and not may_be_copying(volume):
-            self._revoke_clients(volume, is_service_host)
         attachment = self._call_api("POST", f"/volumes/{volume.name}/attach",
                                     host=get_client_host(connector),
                                     read_only=connector.get("mode") == "ro",
@@ -301,7 +289,7 @@ class CalderaDriver(driver.CloneableImageVD, driver.BaseVD):
             host_name, client_host = str(connector["host"]), get_client_host(connector)
             if client_host != host_name:
                 has_revoked = self._revoke_clients(volume, lambda host: host == client_host)
-                # Otherwise it is os-force_detach, whose connector lacks `mode` too.
+                # Otherwise it is os-force_detach, whose connector lacks an attachment's keys too.
                 if has_revoked or connector.get(SERVICE_KEY):
                     return False
             if count_attachments(volume, host_name) > 1:  # One of them is being deleted.

@@ -85,6 +85,12 @@ class ChunkWriter::Upload {
   // The upload then fails instead of exposing the chunk in order to avoid a node.
   void set_optional() { is_optional_ = true; }
 
+  bool may_redirect_fragment(uint32_t index, NodeId node) const {
+    Placement placement = output_.chunk.placement;
+    placement[index] = node;
+    return !is_optional_ || nodes_.is_well_spread(placement);
+  }
+
   void omit_fragment(uint32_t index) { fragments_[index] = Buffer(); }
 
   Task<Status> store_fragments() {
@@ -168,12 +174,6 @@ class ChunkWriter::Upload {
                  writer_.cluster_.find_storage_node(output_.chunk.placement[index]);
              return node != nullptr && is_unconfirmed(node->info);
            });
-  }
-
-  bool may_redirect_fragment(uint32_t index, NodeId node) const {
-    Placement placement = output_.chunk.placement;
-    placement[index] = node;
-    return !is_optional_ || nodes_.is_well_spread(placement);
   }
 
   bool is_foreground() const { return space_class_ == proto::SPACE_CLASS_USER; }
@@ -350,6 +350,11 @@ Task<Result<WrittenChunk>> ChunkWriter::replace_fragments(Session& session, Chun
                                       : upload.choose_replacement(index, unplaced);
       if (!node) {
         error = node.error();
+      } else if (*node != preferred && !upload.may_redirect_fragment(index, *node)) {
+        error = Error(ErrorCode::kUnavailable,
+                      fmt::format("destination={} accepts no writes, and node={} would exceed the "
+                                  "rack limit of chunk {}",
+                                  preferred, *node, chunk.id));
       } else if (allows_suspects || nodes_.accepts_writes(*node)) {
         upload.redirect_fragment(index, *node);
         placed |= to_fragment_mask(index);

@@ -151,8 +151,10 @@ TEST(ChunkRepairTest, RedirectsALateFragment) {
 
 // The source of the move is full, and the only other node is the fourth of its rack.
 TEST(ChunkRepairTest, MoveKeepsTheRackLimitIfItsDestinationIsLateOrFails) {
-  for (const bool is_late : {true, false}) {
-    SCOPED_TRACE(is_late);
+  enum class Fault : uint8_t { kLate, kCrashed, kKnownDown };
+  for (const Fault fault : {Fault::kLate, Fault::kCrashed, Fault::kKnownDown}) {
+    SCOPED_TRACE(static_cast<int>(fault));
+    const bool is_late = fault == Fault::kLate;
     ObjectIoFixture fixture(20, {.node_count = 13, .rack_count = 4});
     FakeStorageNode& source = fixture.nodes[3];
     FakeStorageNode& destination = fixture.nodes[11];
@@ -171,6 +173,10 @@ TEST(ChunkRepairTest, MoveKeepsTheRackLimitIfItsDestinationIsLateOrFails) {
       destination.delay = 8s;
     } else {
       destination.process.crash();
+    }
+    if (fault == Fault::kKnownDown) {
+      fixture.get_node_info(destination.id).set_is_up(false);
+      fixture.refresh_view();
     }
 
     const auto index = std::ranges::find(chunk.placement, source.id) - chunk.placement.begin();

@@ -31,5 +31,5 @@ With 91% and 4 gateways, the load then had no error, and the longest write took 
 
 **Beside retained sources.** Simulation seed 21002553 replaces 10 of 16 disks of 2 MiB, and its flattenings then waited for space without end at db9b884c. It passes with the fix, on
 another schedule. On the original schedule, the fix ended the wait if it was switched on at about 100 s, but not at 132 s. Those merges retained their sources, so they raised
-the used space from 28.7 to 32.7 MB until compaction had no reserve. [Cleaning does the same](retention-costs.md) during those 7 days. Merging no padding while a shard has
-sources was not built: one source would then keep the padding of the whole shard from repair.
+the used space from 28.7 to 32.7 MB until compaction had no reserve. [Cleaning does the same](retention-costs.md) during those 7 days.
+[Such merges no longer run](merges-beside-sources.md).

@@ -6,6 +6,10 @@
 
 namespace caldera {
 
+bool is_substitute(const proto::StorageNodeInfo& info) {
+  return info.substitution_time() != 0 && !info.accepts_data_loss();
+}
+
 void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes,
                                       uint64_t live_bytes) {
   domains_.update(nodes);
@@ -13,6 +17,8 @@ void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes,
   hosts_by_class_ = {};
   HostSpaces hosts(compute_min_live_bytes(live_bytes, uncounted_bytes_));
   std::vector<const proto::NodeSpace*> healthy_spaces;
+  HashSet<HostDomain> substitute_hosts;
+  size_t substitute_count = 0;
   used_bytes_ = 0;
   for (const auto& [id, storage_node] : nodes) {
     Node& node = nodes_[id];
@@ -38,7 +44,14 @@ void ClusterConditions::record_sample(const HashMap<NodeId, StorageNode>& nodes,
     if (has_space_for(proto::SPACE_CLASS_MOVE, storage_node.info.space())) {
       hosts_by_class_[proto::SPACE_CLASS_MOVE].insert(node.host);
     }
+    if (is_substitute(storage_node.info)) {
+      substitute_hosts.insert(node.host);
+      ++substitute_count;
+    }
   }
+  // With a mean of one substitute for each chunk, 1.3% of the chunks have over 3.
+  has_many_substitutes_ = substitute_hosts.size() > kParityFragmentCount &&
+                          substitute_count * kFragmentCount > healthy_spaces.size();
   record_failed_hosts(nodes);
   record_surplus_nodes(nodes, hosts);
   can_hold_all_data_ =

@@ -8,6 +8,9 @@
 
 namespace caldera {
 
+// Whether the disk may have replaced another one, whose loss the operator has not accepted.
+bool is_substitute(const proto::StorageNodeInfo& info);
+
 // What scheduling needs to know of the storage nodes, from samples of the cluster view.
 class ClusterConditions {
  public:
@@ -74,6 +77,9 @@ class ClusterConditions {
   // Whether all garbage should be counted, because writes depend on it.
   bool needs_exact_counts() const { return needs_exact_counts_; }
 
+  // Whether over about 1% of new chunks get over 3 substitutes, and so retain their sources.
+  bool has_many_substitutes() const { return has_many_substitutes_; }
+
   // For all shards together. It is 0 while too few hosts are healthy.
   const RelocationBudget& get_relocation_budget() const { return relocation_budget_; }
 
@@ -95,6 +101,7 @@ class ClusterConditions {
   double live_fraction_ = 0;
   bool can_hold_all_data_ = true;
   bool needs_exact_counts_ = false;
+  bool has_many_substitutes_ = false;
   RelocationBudget relocation_budget_;
 };
 

@@ -367,8 +367,10 @@ proto::CompactionJob CompactionPlanner::make_job(const Subject& subject) const {
       std::min({block_count, capacity, range.chunks.get_live_block_count()}));
   policy.set_min_score(kUnreachableScore);
   // An older worker needs kMinCoalescedChunkCount chunks, so its job would be repeated without end.
-  const bool needs_padding_space =
-      is_critical(cluster_.get_space()) && state_.format_version >= kFormatVersion5;
+  // A merge that retains its sources takes space instead of freeing their padding.
+  const bool needs_padding_space = is_critical(cluster_.get_space()) &&
+                                   state_.format_version >= kFormatVersion5 &&
+                                   !cluster_.has_many_substitutes();
   policy.set_small_chunk_block_count(
       std::max(options_.small_chunk_block_count, needs_padding_space ? kPaddedChunkBlockCount : 0));
   policy.set_max_chunk_block_count(cluster_.get_relocation_budget().chunk_block_count);

@@ -12,10 +12,6 @@ namespace {
 // With this many old copies, 4 can lack a source while the originals of the others return.
 constexpr uint32_t kMinCriticalOldCopyCount = 2 * (kParityFragmentCount + 1);
 
-bool is_substitute(const proto::StorageNodeInfo& info) {
-  return info.substitution_time() != 0 && !info.accepts_data_loss();
-}
-
 // Returns the substitutes that have replaced no other disk, and so are old copies of themselves.
 HashSet<NodeId> find_old_copies(const HashMap<NodeId, StorageNode>& nodes) {
   HashMap<std::string_view, uint32_t> disk_counts;

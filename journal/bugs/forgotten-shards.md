@@ -20,9 +20,19 @@ That happened if its nodes were down, or had joined after the backup and had sen
 
 **Fix.** The absence of a shard needs 4 answers, as many as a confirmation needs from fixed witnesses. Otherwise the command is refused. If the storage nodes may have new addresses,
 that refusal could be permanent, because they can register only after the recovery. The plan is then made again after 5 s, for late heartbeats, and warns. That is the case if most storage nodes
-ask to join the blank cluster, or if a cluster group without a leader continues from a replica.
+ask to join the blank cluster, or if a cluster group without a leader has a running replica.
 
 **Tests.** `ARecoveryOmitsNoShardThatTheBackupLacks` and `RunningStorageNodesAtUnknownAddressesDoNotPreventAPlan`.
+
+**Regression.** A model that tested this fix found three refused restores beside storage nodes that ran at new addresses:
+
+| State | Cause | Now |
+|---|---|---|
+| The cluster had removed as many storage nodes as it has. | Retired records counted towards "most storage nodes", so the refusal was permanent. | They do not count. |
+| One of three metadata nodes survived. | The exception required a replica as the plan's source. | A running replica suffices, as for `force-quorum`. |
+| Blank metadata nodes, of which one was dead. | The storage nodes cannot register, and the message asked to start them. | It stays refused, because a later shard may exist. The message names the dead nodes as a cause. |
+
+The tests are in `tests/integration/test_recovery_at_new_addresses.py`.
 
 ## Shards that never existed
 

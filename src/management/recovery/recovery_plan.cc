@@ -312,14 +312,20 @@ class RecoveryPlanner {
     if (!has_unknown_shard_count_) {
       return {};
     }
-    const bool needs_leader = !has_view_ && plan_.groups.front().source == RecoverySource::kReplica;
-    if (!needs_leader &&
-        2 * refused_node_count_ <= std::min(storage_nodes_.size(), kMaxNodeSampleSize)) {
-      return make_error(ErrorCode::kConflict,
-                        "only {} witnesses answer whether a shard {} was added later, and {} are "
-                        "required: start the storage nodes, and repeat this command",
-                        witness_reply_counts_[group_count_], group_count_,
-                        kMinInformedWitnessCount);
+    const bool needs_leader = !has_view_ && newest_replicas_.contains(0);
+    const size_t node_count = std::ranges::count_if(storage_nodes_, [](const auto& entry) {
+      return entry.second.info.state() != proto::NODE_STATE_RETIRED;
+    });
+    if (!needs_leader && 2 * refused_node_count_ <= std::min(node_count, kMaxNodeSampleSize)) {
+      return make_error(
+          ErrorCode::kConflict,
+          "only {} witnesses answer whether a shard {} was added later, and {} are required: start "
+          "the storage nodes, and repeat this command{}",
+          witness_reply_counts_[group_count_], group_count_, kMinInformedWitnessCount,
+          has_view_ ? ""
+                    : ". If they run at new addresses, they need a leader to register: start every "
+                      "node in the metadata nodes' metadata_addresses, or remove the dead ones "
+                      "from that list and restart the others");
     }
     plan_.consequences.push_back(
         fmt::format("Too few storage nodes answer to exclude a shard {}. If it exists, start them "

@@ -56,15 +56,15 @@ Status run_transfer(const GlobalOptions& options, const TransferReport& report,
                                     [&](management::Context context, EventLoop& loop) {
                                       return transfer_until_signal(context, loop, make_task);
                                     }));
+  const std::string name = result.stored_name.value_or(report.name);
   const std::string text =
-      fmt::format("{} {}: {} of data in {}", report.verb, report.name,
-                  format_size(result.copied_bytes), format_size(result.size_bytes));
+      fmt::format("{} {}: {} of data in {}", report.verb, name, format_size(result.copied_bytes),
+                  format_size(result.size_bytes));
   if (report.uses_standard_output) {
     print_notice(text);
   } else if (options.prints_json) {
-    print_json({{"name", report.name},
-                {"size_bytes", result.size_bytes},
-                {"copied_bytes", result.copied_bytes}});
+    print_json(
+        {{"name", name}, {"size_bytes", result.size_bytes}, {"copied_bytes", result.copied_bytes}});
   } else {
     print_line(text);
   }

@@ -11,6 +11,7 @@ namespace caldera::cli {
 struct TransferResult {
   uint64_t size_bytes = 0;
   uint64_t copied_bytes = 0;
+  std::optional<std::string> stored_name;  // Replaces the `name` of the TransferReport.
 };
 
 // SIGTERM, SIGINT and SIGHUP set the Interruption.

@@ -34,3 +34,19 @@ def test_metadata_backup_does_not_replace_a_volume_backup(cluster):
 
     assert "is not a metadata backup" in refusal.stderr
     assert backup.read_bytes() == contents
+
+
+def test_metadata_backup_replaces_the_target_of_a_link(cluster):
+    link, target = cluster.directory / "link", cluster.directory / "metadata.backup"
+    cluster.run("metadata", "backup", target)
+    link.symlink_to(target.name)
+    cluster.run("volume", "create", "vm", "--size", MIB)
+
+    cluster.run("metadata", "backup", link)
+
+    assert link.is_symlink()
+    assert cluster.run_json("metadata", "verify-backup", target)["volume_count"] == 1
+    target.write_bytes(target.read_bytes()[:-1])
+    assert "or delete it" in cluster.run("metadata", "backup", link, expected_status=1).stderr
+    target.unlink()
+    assert "cannot resolve" in cluster.run("metadata", "backup", link, expected_status=1).stderr

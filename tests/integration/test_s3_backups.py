@@ -41,6 +41,7 @@ def test_each_retained_backup_restores_in_a_new_cluster(bucket: Bucket) -> None:
             expected[f"vm@{night}"] = bytes(model.contents)
             model.modify(20)
         cluster.run("volume", "rename", "vm", "renamed")
+        assert cluster.run_json("backup", "create", "renamed@3", repository)["name"] == "vm@3"
         cluster.run("snapshot", "create", "renamed@4")
         cluster.run("backup", "create", "renamed@4", repository, "--keep", 3)
         expected["renamed@4"] = bytes(model.contents)

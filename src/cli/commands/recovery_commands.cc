@@ -62,7 +62,9 @@ Result<std::string> read_cluster_uuid(const std::string& path) {
   ASSIGN_OR_RETURN(const MappedFile file, map_file(path));
   if (!management::has_metadata_backup_trailer(file.contents)) {
     return make_error(ErrorCode::kAlreadyExists,
-                      "{} exists, and is not a metadata backup: choose another file", path);
+                      "{} exists, and is not a metadata backup, or is a truncated one: choose "
+                      "another file, or delete it",
+                      path);
   }
   const Result<MetadataBackup> backup = management::parse_metadata_backup(file.contents);
   return backup ? backup->manifest.cluster_uuid() : std::string();
@@ -80,8 +82,16 @@ Task<Status> back_up_same_cluster(management::Context context, std::string path,
 }
 
 Status run_backup(const GlobalOptions& options, const Arguments& arguments) {
-  if (std::error_code error;
-      is_present(arguments.path) && !std::filesystem::is_regular_file(arguments.path, error)) {
+  std::error_code error;
+  // The new file replaces the target of a symbolic link.
+  std::filesystem::path target_path = arguments.path;
+  if (std::filesystem::is_symlink(target_path, error)) {
+    target_path = std::filesystem::canonical(target_path, error);
+    if (error) {
+      return make_system_error(error.value(), "cannot resolve the symbolic link " + arguments.path);
+    }
+  }
+  if (is_present(arguments.path) && !std::filesystem::is_regular_file(arguments.path, error)) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not a regular file", arguments.path);
   }
   ASSIGN_OR_RETURN(const std::string replaced_uuid, read_cluster_uuid(arguments.path));
@@ -89,7 +99,7 @@ Status run_backup(const GlobalOptions& options, const Arguments& arguments) {
     return run_operation_for(options.get_timeout(kTransferTimeout), options, back_up_same_cluster,
                              arguments.path, replaced_uuid, append);
   };
-  RETURN_IF_ERROR(stream_to_file(arguments.path, write_backup, kPrivateFileMode));
+  RETURN_IF_ERROR(stream_to_file(target_path, write_backup, kPrivateFileMode));
   return run_verify_backup(options, arguments);
 }
 

@@ -175,7 +175,9 @@ Task<Result<TransferResult>> upload_snapshot(Context context, EventLoop& loop,
     print_notice(fmt::format("The backup is complete, but expired objects remain: {}",
                              created.cleanup.error()));
   }
-  co_return TransferResult{created.backup.size_bytes(), created.backup.copied_bytes()};
+  // An existing backup keeps the name that its volume had before a rename.
+  co_return TransferResult{created.backup.size_bytes(), created.backup.copied_bytes(),
+                           format_backup_name(created.backup)};
 }
 
 Task<Result<Backup>> open_backup(Repository& repository, management::SnapshotName name) {

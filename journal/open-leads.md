@@ -58,6 +58,13 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - The jobs of two gateway threads share a background thread's `waits_for_rack_space`, so a job that replaces a fragment may follow the other thread's suspension of the rack limit.
 - A gateway suspends the rack limit only when a write times out, so without writes, the destage of a degraded segment may keep failing on full smaller racks.
 - If most nodes are late, `RowReader` hedges no read, so one to a node behind a cut link may wait for its timeout.
+- A volume has no failover once every gateway has joined a configured group.
+- Seen once: under random message delays of up to 3 s, the requests of one guest waited for over 60 s.
+- With 11 hosts, and the shard's leader cut from one, writes stalled for up to 9.1 s, probably because that node gets deletions only through the sweep.
+- Seen twice: a moved volume without snapshots and blocks kept 2.2 MB of its hidden parents, with `chain_depth` 3 and `usage_current` false. Under message delays that lasted
+  over 90 s. At db9b884c, before 29ffa94c and 190e25ac, it lasted over 300 s after the only worker was paused ten times for 2 s. Seven such runs with both commits, and two without
+  pauses, freed all space within 10 s. The suspect is `MeasurePlanner::release_job`: it pauses a map for 50 times its job's duration, up to 600 s, also if the job only waited, and the
+  flattening needs a current measurement. The shard's log fits that, with a gap of 58 s after the pauses. No run lasted 600 s, so a permanent stall is not excluded.
 
 ## Tools
 
@@ -85,6 +92,10 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - A daemon that the command of `cluster restart` starts may inherit its lock, so that `--from` cannot continue the permit of a killed run.
 - `DELETE /v1/NODES/maintenance` answers 204 while another token's permit keeps the nodes in maintenance, as after a token's replacement.
 - If a bucket's versioning is enabled on Ceph 16 while two writers of one volume run, both have already tested `If-None-Match`, and one may overwrite the other's manifest.
+- 17 multipart uploads stayed open after 40 exports to S3 with lost replies.
+- `volume import -` blocks its event loop while the pipe is empty (`wait_for_descriptor`), so it learns of no revoked certificate meanwhile. An import with a gap of 40 s was correct.
+- With a shard down, `status --timeout N` spends its deadline on that shard. It then warns that the state of the backups is unknown and blames the cluster group, also without backups.
+- If the storage nodes have new addresses, a restore on blank disks plans without the witnesses' positions, so its first run fails with "has continued without generation". The second succeeds.
 - Untried: a thread migration during a resend; a restore of metadata with write records; the witness
   probe among mixed releases; recoveries beside expired credentials.
 - No tester has run over 128 GiB of real data in one volume.

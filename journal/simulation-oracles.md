@@ -185,3 +185,5 @@ About 14,000 ran at db9b884c, and five failed. None lost data or read a wrong va
 The first flattening of a moved volume ends at its own snapshots, so the oracle requests a second one, and repeats both if a shard's removal moves the volume again.
 It detected such a move only by `has_earlier_maps`. In 21008350, the removal's own flattening had cleared that flag 73 ms after the move, before the oracle looked.
 The oracle now also repeats if the shard has changed, and still requires a depth of 0. With that, the seed passes at db9b884c plus 29ffa94c, which alone does not change its result.
+
+At 05e1bc7e, two of CI's seeds failed. Seed 618 had the same cause, and passes with that oracle on the same schedule. In seed 354, [a full disk refused all deletions](bugs/full-disk-refuses-deletion-claims.md).

@@ -301,9 +301,9 @@ proto::NodeSpace FragmentStore::get_space() const {
   return space;
 }
 
-Task<Status> FragmentStore::store_history_position(ShardId group, uint64_t position,
-                                                   bool is_urgent) {
-  CO_RETURN_IF_ERROR(append_record(RecordClass::kStatus, encode_history_record(group, position),
+Task<Status> FragmentStore::store_history_position(ShardId group, uint64_t position, bool is_urgent,
+                                                   RecordClass record_class) {
+  CO_RETURN_IF_ERROR(append_record(record_class, encode_history_record(group, position),
                                    is_urgent ? Duration() : state_->pacer.get_record_delay()));
   state_->index.raise_history_position(group, position);
   co_return co_await state_->log->wait_until_durable(state_->log->get_end());

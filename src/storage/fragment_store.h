@@ -93,7 +93,8 @@ class FragmentStore {
 
   // Raises FragmentIndex::get_history_position() at once, and returns when that is durable. Unless
   // `is_urgent`, the record waits briefly to share the flush of an append.
-  Task<Status> store_history_position(ShardId group, uint64_t position, bool is_urgent);
+  Task<Status> store_history_position(ShardId group, uint64_t position, bool is_urgent,
+                                      RecordClass record_class = RecordClass::kStatus);
 
   // Merges `commits` into the index. They are durable with the log's next write, from format
   // version 4 on. Fails with kNoSpace if they are large, and an append of their size would.

@@ -1,5 +1,7 @@
 #include "storage/history_witness.h"
 
+#include <algorithm>
+
 namespace caldera::storage {
 namespace {
 
@@ -27,11 +29,15 @@ Result<proto::ClaimResponse> compare_claim(const FragmentStore& store,
 
 }  // namespace
 
-Task<Result<proto::ClaimResponse>> evaluate_claim(FragmentStore& store, proto::HistoryClaim claim) {
+Task<Result<proto::ClaimResponse>> evaluate_claim(FragmentStore& store, proto::HistoryClaim claim,
+                                                  std::span<const FragmentId> garbage) {
   CO_ASSIGN_OR_RETURN(const proto::ClaimResponse response, compare_claim(store, claim));
   if (response.is_accepted() && claim.position() > response.known_position()) {
+    const bool frees_space = std::ranges::any_of(
+        garbage, [&](const FragmentId& id) { return store.get_index().get_length(id) != 0; });
     CO_RETURN_IF_ERROR(co_await store.store_history_position(
-        ShardId(claim.group()), claim.position(), /*is_urgent=*/false));
+        ShardId(claim.group()), claim.position(), /*is_urgent=*/false,
+        frees_space ? RecordClass::kIndex : RecordClass::kStatus));
   }
   co_return response;
 }

@@ -13,8 +13,10 @@ uint32_t choose_zone_size(uint64_t capacity_bytes);
 
 // The records that no space class covers.
 enum class RecordClass {
-  kIndex,   // A deletion, or the location of a chunk. It may use the reserve for deletions.
-  kStatus,  // A witness or scrub record. It may use the log cleaner's reserve.
+  // A deletion, the history position that permits it, or the location of a chunk. It may use the
+  // reserve for deletions.
+  kIndex,
+  kStatus,  // Another witness record, or a scrub record. It may use the log cleaner's reserve.
 };
 
 struct SpaceState {

@@ -113,7 +113,7 @@ Task<Result<proto::ClaimResponse>> StorageServer::handle_delete(proto::DeleteReq
     co_return make_error(ErrorCode::kInvalidArgument, "group {} may delete only its own fragments",
                          request.claim().group());
   }
-  auto response = co_await evaluate_claim(store_, request.claim());
+  auto response = co_await evaluate_claim(store_, request.claim(), fragments);
   if (!response || !response->is_accepted()) {
     co_return response;
   }

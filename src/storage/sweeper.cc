@@ -140,7 +140,7 @@ Task<size_t> Sweeper::sweep_shard(ShardId shard, std::vector<FragmentId> fragmen
     co_return 0;
   }
   // A shard has authority over its own fragments only, in the history that this node follows.
-  const auto outcome = co_await evaluate_claim(store_, response->claim());
+  const auto outcome = co_await evaluate_claim(store_, response->claim(), *garbage);
   if (!outcome || !outcome->is_accepted()) {
     co_return 0;
   }

@@ -1,6 +1,7 @@
 // Faults of a device that end with its contents intact.
 #include <map>
 
+#include "storage/history_witness.h"
 #include "store_harness.h"
 #include "wal/manifest.h"
 
@@ -22,6 +23,24 @@ class TransientFaultTest : public testing::TestWithParam<FormatVersion>, public 
     SimulatedDisk::Image image = disk.save_image();
     image.size = size;
     disk.restore_image(std::move(image));
+  }
+
+  // Raises `position` to the first history position whose record is refused.
+  void fill_log_during_stalled_read(uint64_t& position) {
+    // Small segments make the checkpoint larger than a zone.
+    for (uint64_t sequence = 10'000; sequence < 11'000; ++sequence) {
+      ASSERT_TRUE(append_data(make_fragment_id(sequence), 0, random.draw_buffer(kCellSize)));
+    }
+    disk.set_read_delay(20s);
+    // The cleaner starts to copy their sparse zones once space is short.
+    uint64_t sequence = 1;
+    while (put_rows(make_fragment_id(sequence), draw_rows(random, 16))) {
+      ++sequence;
+    }
+    simulator.run_for(1s);
+    while (process.run(store->store_history_position(ShardId(1), position, /*is_urgent=*/true))) {
+      ASSERT_LT(++position, 5000) << "the cleaner does not wait for a read";
+    }
   }
 
   void make_all_sectors_readable() {
@@ -127,21 +146,8 @@ TEST_P(TransientFaultTest, StripedVolumeWithAnAbsentDeviceLosesNothing) {
 }
 
 TEST_P(TransientFaultTest, RecordsDuringAStalledReadLeaveSpaceForTheCheckpoint) {
-  // Small segments make the checkpoint larger than a zone.
-  for (uint64_t sequence = 10'000; sequence < 11'000; ++sequence) {
-    ASSERT_TRUE(append_data(make_fragment_id(sequence), 0, random.draw_buffer(kCellSize)));
-  }
-  disk.set_read_delay(20s);
-  // The cleaner starts to copy their sparse zones once space is short.
-  uint64_t sequence = 1;
-  while (put_rows(make_fragment_id(sequence), draw_rows(random, 16))) {
-    ++sequence;
-  }
-  simulator.run_for(1s);
   uint64_t position = 1;
-  while (process.run(store->store_history_position(ShardId(1), position, /*is_urgent=*/true))) {
-    ASSERT_LT(++position, 5000) << "the cleaner does not wait for a read";
-  }
+  ASSERT_NO_FATAL_FAILURE(fill_log_during_stalled_read(position));
   for (uint64_t index = 10'000; index < 10'200; ++index) {
     std::ignore = process.run(store->delete_fragments({make_fragment_id(index)}));
   }
@@ -156,6 +162,24 @@ TEST_P(TransientFaultTest, RecordsDuringAStalledReadLeaveSpaceForTheCheckpoint) 
   EXPECT_TRUE(process.run(store->delete_fragments(fragments)));
   simulator.run_for(1s);
   EXPECT_GT(store->get_space().user_available_bytes(), kSmallSize / 2);
+}
+
+TEST_P(TransientFaultTest, OnlyAClaimWithStoredGarbageUsesTheReserveForDeletions) {
+  uint64_t position = 1;
+  ASSERT_NO_FATAL_FAILURE(fill_log_during_stalled_read(position));
+  proto::HistoryClaim claim;
+  claim.set_cluster_uuid(store->get_identity().cluster_uuid);
+  claim.set_group(1);
+  claim.set_position(position);
+  const std::vector<FragmentId> absent_garbage{make_fragment_id(20'000)};
+  const std::vector<FragmentId> stored_garbage{make_fragment_id(1)};
+
+  EXPECT_TRUE(
+      has_error(process.run(evaluate_claim(*store, claim, absent_garbage)), ErrorCode::kNoSpace));
+  const auto response = process.run(evaluate_claim(*store, claim, stored_garbage));
+  ASSERT_TRUE(response);
+  EXPECT_TRUE(response->is_accepted());
+  EXPECT_TRUE(process.run(store->delete_fragments(stored_garbage)));
 }
 
 TEST_P(TransientFaultTest, CleanerDoesNotCopyTheResultOfAWrongRead) {

@@ -94,7 +94,6 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 - If a bucket's versioning is enabled on Ceph 16 while two writers of one volume run, both have already tested `If-None-Match`, and one may overwrite the other's manifest.
 - 17 multipart uploads stayed open after 40 exports to S3 with lost replies.
 - `volume import -` blocks its event loop while the pipe is empty (`wait_for_descriptor`), so it learns of no revoked certificate meanwhile. An import with a gap of 40 s was correct.
-- With a shard down, `status --timeout N` spends its deadline on that shard. It then warns that the state of the backups is unknown and blames the cluster group, also without backups.
 - If the storage nodes have new addresses, a restore on blank disks plans without the witnesses' positions, so its first run fails with "has continued without generation". The second succeeds.
 - Untried: a thread migration during a resend; a restore of metadata with write records; the witness
   probe among mixed releases; recoveries beside expired credentials.

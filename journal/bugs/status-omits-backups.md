@@ -6,6 +6,6 @@
 
 **Cause.** `assess_schedules` ignored these errors.
 
-**Fix.** `status` warns that the state of the backups is unknown, and names the cause.
+**Fix.** `status` warns that the state of the backups is unknown, and names the cause. At first it blamed the cluster group if the wait for a shard had used up `--timeout`, which another model found.
 
-**Test.** `ShardOutageTest.StatusWarnsThatTheBackupsAreUnknown`, for a shard that is down.
+**Test.** `ShardOutageTest.StatusWarnsThatTheBackupsAreUnknown`, for a shard that is down, and `StatusNamesItsTimeoutAsTheCauseOfUnknownBackups`.

@@ -120,6 +120,7 @@ Task<std::vector<std::string>> diagnose_after_delay(Context context) {
 }
 
 Task<> assess_schedules(Context context, ClusterStatus& status) {
+  const bool has_expired = get_time() >= context.deadline;  // As after waiting for a shard.
   const auto list =
       co_await query_group(context, ShardId(), context.cluster.get_cluster_group().get_replicas(),
                            methods::kListSchedules, {});
@@ -139,8 +140,9 @@ Task<> assess_schedules(Context context, ClusterStatus& status) {
   };
   const auto has_backup = [](const auto& schedule) { return schedule.settings().has_backup(); };
   if (!list) {
-    // A leader without schedules makes no backups.
-    if (list.error().code != ErrorCode::kUnsupported) {
+    if (has_expired) {
+      warn_of_unknown_backups("the timeout expired before the query");
+    } else if (list.error().code != ErrorCode::kUnsupported) {  // That leader makes no backups.
       warn_of_unknown_backups(list.error());
     }
   } else if (status.is_metadata_available) {

@@ -55,5 +55,14 @@ TEST_F(ShardOutageTest, StatusWarnsThatTheBackupsAreUnknown) {
   EXPECT_THAT(get_status().warnings, Not(has_warning));
 }
 
+TEST_F(ShardOutageTest, StatusNamesItsTimeoutAsTheCauseOfUnknownBackups) {
+  stop_second_shard();
+  Context context = cluster->make_context();
+  cluster->get_client().execute([&] { context.deadline = get_time() + 2s; });
+  context.query_timeout = 2s;
+  EXPECT_THAT(run(management::get_status(context)).warnings,
+              Contains(HasSubstr("is unknown (the timeout expired before the query)")));
+}
+
 }  // namespace
 }  // namespace caldera::management

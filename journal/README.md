@@ -168,6 +168,7 @@ Commit 5e7745e8 combines the first part of the work on 0.4.0, so the commits tha
 - [Independent check: damaged and returning disks](independent-check-disks.md)
 - [Independent check of consensus, format versions and disaster recovery](independent-check-metadata.md)
 - [Independent check of release 0.4.0](independent-check-0.4.0.md)
+- [Independent check of release 0.5.0](independent-check-0.5.0.md)
 - [The code against its specifications](outside-assumptions.md)
 - [Admitted limits that were examined and remain](admitted-limits.md)
 - [Losses beyond the fault model](losses-beyond-the-fault-model.md)

@@ -68,6 +68,7 @@ Suspicions that models had while they tested or fixed the system. None has a tes
 
 ## Tools
 
+- On a busy machine, the emulated host of `harness/device_host.py` once logged `soft lockup` in `swapper/0` for 3 minutes, before any program of Caldera ran. Its tests could fail that way.
 - SIGTERM during the confirmation of `maintenance start` twice left the maintenance on without a message. An export of 0.2.0 that
   failed at `finalize-upgrade` once left its snapshot.
 - A flattening still copies again if its merge with the oldest run is what fails.

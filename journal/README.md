@@ -150,7 +150,8 @@ Commit 5e7745e8 combines the first part of the work on 0.4.0, so the commits tha
 - [1,000 storage nodes and 40,000 volumes on one machine](scale-of-0.3.0.md)
 - [The scale of 0.4.0, and where its time goes](scale-of-0.4.0.md)
 - [The scale of 0.5.0, and where its time goes](scale-of-0.5.0.md)
-- [The cost of the fixes of 0.5.0](cost-of-the-fixes-of-0.5.0.md)
+- [The cost of the first fixes of 0.5.0](cost-of-the-fixes-of-0.5.0.md)
+- [Release 0.5.0 against 0.4.0 and Ceph](cost-of-0.5.0.md)
 - [Figures of the releases before 0.5.0](figures-before-0.5.0.md)
 - [Latency and hedging on 25 machines](separate-machines.md)
 - [Gaps that the peer and fault benchmarks found](peer-and-fault-gaps.md)

@@ -1,6 +1,37 @@
 # The cost of 0.5.0
 
-What the fixes cost against release 0.4.0 (f1437d60). Each comparison is three alternating runs on an otherwise idle VM with 32 vCPUs and one virtual disk.
+What the fixes cost against release 0.4.0 (f1437d60). Each timing is three alternating runs on an otherwise idle VM with 32 vCPUs and one virtual disk.
+
+## The main job
+
+At a91e8557, with `bench/main-job --rate 50000 --warmup 45 --duration 60`. Both executables came from their Debian packages, outside the checkout. Every run served the offered rate, and verified every read.
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Operations a second for each server core | 12,173, 11,926, 11,299 | 11,440, 11,382, 12,182 |
+| Write p50, ms | 8.9, 8.3, 11.5 | 10.0, 13.0, 8.0 |
+| Write p99, ms | 52, 22, 22 | 19, 28, 91 |
+| Longest write, ms | 245, 65, 48 | 39, 56, 304 |
+| Read p50, ms | 3.0, 3.0, 3.9 | 3.2, 4.1, 2.5 |
+| Read p99, ms | 9.8, 7.8, 11.0 | 10.1, 14.3, 9.4 |
+| Peak memory, MiB | 2,687, 2,676, 2,633 | 2,955, 2,686, 2,763 |
+| Stolen cores | 0.01, 0.01, 0.14 | 0.03, 0.32, 0.01 |
+
+The median rate for each core is 4% lower, but inside the range of 0.4.0, so these runs prove no cost, and show no gain. The goal of 36,000 at a write p99 of 10 ms is missed by a factor of 3,
+and so are the intermediate targets of 25 ms and 250 ms. [Slow disks](slow-disks.md) has what stands in the way.
+
+## Production ratios
+
+At a91e8557, one run of each case of `bench/production-ratios --directory /dev/shm`, with the four cases at once. The figures are disk bytes for each written byte.
+
+| Case | 0.4.0 | 0.5.0 | Target | Raw space used |
+|---|---|---|---|---|
+| `zipf-70` | 3.79 | 3.79 | 4.0 | 95.1% and 94.0% |
+| `uniform-70` | 5.22 | 5.34 | 5.2 | 94.6% and 93.6% |
+| `zipf-85` | 5.71 | 6.22 | 5.7 | 95.7% and 94.5% |
+| `uniform-85` | 8.91 | 9.61 | 9.3 | 97.2% and 97.0% |
+
+So 0.5.0 writes up to 9% more, and misses three targets. It keeps more space free, which is the likely cause, but no run isolated that. In `uniform-85`, the write p99 was 27 and 28 s.
 
 ## fio
 

@@ -112,3 +112,12 @@ The last two columns are from reading the tests' names and documentation. This c
 
 A first run with TLS did not start, because the certificates lacked its gateway group's host, which the gateways refuse as documented. It was repeated without the group.
 In a trial before these runs, the emulated host of mapped devices hung while its kernel booted. That is an [open lead](open-leads.md#tools).
+
+## The reproductions of earlier finds
+
+All 266 scripts ran once on a91e8557, with a copy of their support code that finds a relay's store through its socket.
+
+| Scripts | Passed | Others |
+|---|---|---|
+| 138 of the bugs of 0.4.0 | 137, and all 138 controls | Swap on a mapped device, a known issue |
+| 128 of the bugs of 0.2.0 and 0.3.0 | 119; their controls did not run | No quorum after vacancies, a known issue. Seven need a rolling upgrade from 0.1.0, and one a build without jemalloc, so these did not get past their setup. |

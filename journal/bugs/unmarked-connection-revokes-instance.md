@@ -13,6 +13,6 @@ Such calls come from Cinder's older attach API, and from a `cinder-backup` that 
 or a mode. Such an instance got `HOST/legacy` too, and was still revoked. The tests hid that, because they always set a mode. The driver now also recognizes `mountpoint`, which Nova adds
 to the connector of an attachment, and never to that of `os-initialize_connection`.
 
-**What remains.** An attachment that gets neither key, from a caller other than Nova, shares `HOST/legacy` with the host's connections of `os-initialize_connection`. The end of one revokes both.
+**What remains.** An attachment that gets neither key, from a caller other than Nova, shares `HOST/legacy` with the host's connections of `os-initialize_connection`. The end of one revokes both. The test file has an expected failure for it.
 
 **Test.** `tests/openstack/test_unmarked_connection.py`. The tests now attach through Cinder's volume API, with Nova's calls.

@@ -1,10 +1,13 @@
 """A connection without an attachment, on the host of an instance that uses the volume."""
 
+import uuid
+
 import pytest
 from cinder.volume import volume_utils
 
 from cinder_service import CinderService
 from harness.client import Client
+from harness.known_issue import check_promise, expect_failure
 from harness.scenarios import try_write
 from harness.waiting import TIMEOUT_SECONDS
 
@@ -24,3 +27,19 @@ def test_end_of_a_connection_keeps_the_instance_of_its_host(cinder: CinderServic
 
     outcome = try_write(instance, TIMEOUT_SECONDS)
     assert outcome == "ok", f"the write of the attached instance gets {outcome}"
+
+
+@expect_failure("the connector has neither a mountpoint nor a mode", is_strict=True)
+def test_end_of_a_connection_keeps_an_attachment_that_is_not_of_nova(cinder: CinderService) -> None:
+    volume = cinder.create_volume()
+    attachment = cinder.api.attachment_create(cinder.context, volume, str(uuid.uuid4()),
+                                              attach_mode="null")
+    cinder.api.attachment_update(cinder.context, attachment, {"host": "compute-0"})
+    client = Client(attachment.connection_info["uri_secret"])
+    client.write(0, b"data")
+
+    cinder.manager.initialize_connection(cinder.context, volume, {"host": "compute-0"})
+    cinder.manager.terminate_connection(cinder.context, volume.id, {"host": "compute-0"})
+
+    outcome = try_write(client, TIMEOUT_SECONDS)
+    check_promise(outcome == "ok", f"the write of the attachment gets {outcome}")

@@ -49,6 +49,27 @@ TEST_F(KnownIssueTest, RepairStartsWhileAStorageNodeAndThePreferredLeaderKeepRes
   EXPECT_EQ(get_status().degraded_chunk_count, 0);
 }
 
+// The leader keeps its term, and the pause does not count towards the node timeout.
+TEST_F(KnownIssueTest, StatusCountsAStorageNodeThatFailedWhileTheLeaderWasPaused) {
+  start_with_data({.storage_node_count = kFragmentCount});
+  run_for(15s);
+  ASSERT_EQ(get_status().tolerated_data_failure_count, 3);
+  const simulation::NodeList metadata_nodes = cluster->get_nodes(NodeRole::kMetadata);
+  for (simulation::Node* node : metadata_nodes) {
+    node->process.pause();
+  }
+  find_node_with_data().process.crash();
+  run_for(15s);
+  for (simulation::Node* node : metadata_nodes) {
+    node->process.resume();
+  }
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_status().tolerated_data_failure_count, 3),
+                          "tolerated_data_failure_count");
+  run_for(5s);
+  EXPECT_EQ(get_status().tolerated_data_failure_count, 2);
+}
+
 using GrownClusterKnownIssueTest = management::GrownClusterFixture;
 
 TEST_F(GrownClusterKnownIssueTest, RestartedShardServesWithoutTheClusterGroup) {

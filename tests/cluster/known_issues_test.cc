@@ -87,6 +87,30 @@ TEST_F(GrownClusterKnownIssueTest, RestartedShardServesWithoutTheClusterGroup) {
   EXPECT_TRUE(wait_for_reply(reply));
 }
 
+// The idle groups pass their own checks on the old disks, and stop waiting for the halted shard
+// while it has no leader. They then publish positions that the current disks lack.
+TEST_F(GrownClusterKnownIssueTest, CurrentDisksServeAfterARolledBackShardHadNoLeader) {
+  nbd::Client& client = connect(start_cluster_with_remote_shard());
+  run_for(1min);
+  const Images old_images = save_images();
+  ASSERT_TRUE(write_block(client, 0, 'b'));
+  run_for(1s);
+  const Images current_images = save_images();
+
+  restart_nodes(NodeRole::kMetadata, old_images);
+  run_for(5s);
+  expect_problem(management::Health::kUnavailable, "was rolled back");
+  apply_to_nodes({3, 4, 5}, &Process::crash);
+  run_for(10s);
+  restart_nodes(NodeRole::kMetadata, current_images);
+  run_for(1min);
+
+  EXPECT_NONFATAL_FAILURE(expect_healthy(), "was rolled back");
+  force_quorum();
+  run_for(1min);
+  EXPECT_EQ(read_block(connect(attach_volume("remote")), 0), make_block('b'));
+}
+
 using RecoveryKnownIssueTest = management::DisasterRecoveryTest;
 
 TEST_F(RecoveryKnownIssueTest, RestoredBackupReadsABlockThatWasDestagedSince) {

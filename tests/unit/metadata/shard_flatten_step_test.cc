@@ -1,3 +1,6 @@
+#include <gtest/gtest-spi.h>
+
+#include "metadata/shard/queries.h"
 #include "shard_test_support.h"
 
 namespace caldera::shard_test {
@@ -61,6 +64,26 @@ TEST_F(ShardFlattenStepTest, AcceptsOnlyTheNextStepAcrossACheckpoint) {
   ASSERT_TRUE(merge_run(8, 0));
   EXPECT_EQ(get_map(writer).flattening.value().next_range_index, 1);
   EXPECT_EQ(get_map(writer).ranges.get(0).chunks.size(), 3);
+}
+
+// An expected failure. The leader can propose a narrowing while the flattening's entry is in
+// flight.
+TEST_F(ShardFlattenStepTest, VolumeReportsAFlatteningThatPrecedesANarrowing) {
+  activate_newest_format();
+  const auto is_flattening = [&] {
+    proto::GetVolumesRequest request;
+    request.add_volumes(2);
+    return queries::get_volumes(get_state(), request).value().volumes(0).is_flattening();
+  };
+  ASSERT_TRUE(is_flattening());
+  proto::shard_log::ResizeRanges narrowing;
+  narrowing.set_volume(2);
+  narrowing.set_map(writer.map.value);
+  narrowing.set_range_block_count(8);
+  ASSERT_TRUE(apply_command(commands::kResizeRanges, narrowing));
+
+  ASSERT_TRUE(get_map(writer).flattening);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_flattening()), "is_flattening");
 }
 
 }  // namespace

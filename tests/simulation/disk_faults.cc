@@ -93,6 +93,7 @@ bool FaultInjector::restore_old_disks_in_power_loss() {
     if (may_damage(*node, cells)) {
       record_damage(*node);
       ledger_.destroy_cells(cells, false);
+      cluster_.get_monitor().record_old_image(node->get_name(), image.time, false);
       node->monitored_disk->restore_image(std::move(image));
       monitor_recovery(*node);
     }
@@ -211,6 +212,7 @@ bool FaultInjector::replace_disk(Node& node, const MonitoredDisk::Image& image, 
   return may_damage(node, cells) && damage_disk(node, downtime, [&] {
            ledger_.destroy_cells(cells, false);
            node.monitored_disk->restore_image(image);
+           cluster_.get_monitor().record_old_image(node.get_name(), image.time, false);
            if (image.time == Instant::min() && !node.has_substitute_disk) {
              cluster_.get_monitor().record_erasure(node.get_name());
            }

@@ -89,6 +89,25 @@ void ProtocolMonitor::record_erasure(std::string_view host) {
   }
 }
 
+void ProtocolMonitor::record_old_image(std::string_view host, Instant image_time,
+                                       bool is_substitute) {
+  for (Fragment& fragment : std::views::values(fragments_)) {
+    if (fragment.host == host && fragment.erasure_time != Instant::max() &&
+        fragment.put_time <= image_time && image_time < fragment.erasure_time) {
+      fragment.erasure_time = Instant::max();
+      fragment.is_only_on_substitute = is_substitute;
+    }
+  }
+}
+
+void ProtocolMonitor::record_disk_return(std::string_view host) {
+  for (Fragment& fragment : std::views::values(fragments_)) {
+    if (fragment.host == host && std::exchange(fragment.is_only_on_substitute, false)) {
+      fragment.erasure_time = simulator_.get_time();
+    }
+  }
+}
+
 std::optional<FragmentId> ProtocolMonitor::find_erased_fragment(const Request& request) {
   std::optional<FragmentId> erased;
   for (const StripeReference& reference : list_stripe_references(request)) {

@@ -35,6 +35,11 @@ class ProtocolMonitor {
   // Records that `host` has lost every fragment that it has reported as durable.
   void record_erasure(std::string_view host);
 
+  // Records that `host` has a disk image of `image_time`, with the fragments that were erased
+  // since. If `is_substitute`, they count as erased again from record_disk_return() on.
+  void record_old_image(std::string_view host, Instant image_time, bool is_substitute);
+  void record_disk_return(std::string_view host);
+
   // Returns the last host that answered a commit, which probably leads a shard, or "".
   const std::string& get_last_commit_host() const { return last_commit_host_; }
 
@@ -56,6 +61,7 @@ class ProtocolMonitor {
     Instant put_time = Instant::max();
     bool is_referenced = false;  // By a request.
     bool needs_verification = false;
+    bool is_only_on_substitute = false;
   };
 
   struct FragmentEnd {

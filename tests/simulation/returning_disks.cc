@@ -131,6 +131,7 @@ bool FaultInjector::mount_substitute(Node& node, const MonitoredDisk::Image& ima
   cluster_.get_report().record_event("disk unmounted: node={}", node.get_name());
   budget_.add_damage(node);
   ledger_.unmount_cells(ledger_.list_host_cells(node.get_name(), image.time));
+  cluster_.get_monitor().record_old_image(node.get_name(), image.time, true);
   node.has_substitute_disk = true;
   unmounted_disks_.emplace(node.get_name(), node.swap_disk(image));
   schedule_disk_return(node);
@@ -156,6 +157,7 @@ void FaultInjector::return_disk(Node& node) {
   const MonitoredDisk::Image image = std::move(unmounted_disks_.extract(host).mapped());
   node.has_substitute_disk = false;
   ++node.disk_return_count;
+  cluster_.get_monitor().record_disk_return(host);
   ledger_.remount_cells(host);
   ledger_.destroy_cells(ledger_.list_host_cells(host, image.time), false);
   node.swap_disk(image);

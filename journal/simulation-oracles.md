@@ -187,3 +187,16 @@ It detected such a move only by `has_earlier_maps`. In 21008350, the removal's o
 The oracle now also repeats if the shard has changed, and still requires a depth of 0. With that, the seed passes at db9b884c plus 29ffa94c, which alone does not change its result.
 
 At 05e1bc7e, two of CI's seeds failed. Seed 618 had the same cause, and passes with that oracle on the same schedule. In seed 354, [a full disk refused all deletions](bugs/full-disk-refuses-deletion-claims.md).
+
+## Seeds 22,000,001 to 22,020,000
+
+All ran at a91e8557, which has the product code of release 0.5.0, and six failed. None showed a lost write or a wrong value.
+
+| Seed | Symptom | Cause |
+|---|---|---|
+| 22004192 | An edit referenced a fragment that had been erased. | The oracle was wrong: an older copy of the disk, with the fragment, had been mounted. It now tracks such copies, and the seed passes. |
+| 22004352 | A `chain_depth` of 2 after flattening. | [A narrowing hid the flattening](bugs/narrowing-hides-flattening.md). Open. |
+| 22010983 | Reads waited without the 3 nodes that `status` tolerated. | [A paused leader reported a restarted node as up](bugs/status-after-paused-leader.md). Open. |
+| 22015168 | The current metadata disks counted as rolled back. | [A shard without a leader hid the rollback](bugs/leaderless-shard-hides-rollback.md). Open. |
+| 22015624 | Reads waited without the nodes that `status` tolerated. | The known issue of 3 metadata nodes that were cut off. The audit used a status from 0.19 s after the start of that partition. |
+| 22018088 | Disaster recovery timed out. | [`status` again asked for a useless `declare-lost`](bugs/useless-declare-lost.md). Open, and not analyzed. |

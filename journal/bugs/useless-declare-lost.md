@@ -10,3 +10,6 @@ candidate covers, or to be declared lost. The diagnosis counted that voter as on
 **Fix.** The diagnosis then reports no quorum, and advises `force-quorum`. The election is unchanged. The seed passes with only this change.
 
 **Test.** `ReplacementsCompleteNoMajorityBesideAVoterWithAnEmptyLog`.
+
+**What remains.** Seed 22018088 has the same symptom with 3 members: one disk is erased during a vacancy, and the others run on blank disks in between. The shards recover after `declare-lost`, but the
+cluster group does not. Its cause was not analyzed, no fix was tried, and whether `force-quorum` ends it was not checked.
